@@ -1,5 +1,7 @@
 # Saving a look-back that the log has passed
 
+**Status:** superseded by [save-first](save-first.md). A late look-back is now one more extent.
+
 The promise check sent a drill and then an alert with a trigger 3 s earlier. Each slot lost 3.1 s as `alert_late`
 although the rings held it: the raw log had a `not_requested` record there, followed by the drill's data, and a log
 only grows. The same happened after a dump, at the start or resumption of a raw run, between two windows, and at every

@@ -17,7 +17,7 @@ term. Both have the kind `controller`, so a script that pauses "all controllers"
 | API servers and archivers send requests about slots straight to the cells (`node/cell_client.py`). | Replies that grow with the slots never cross the run controller. | Forwarding them. |
 | Agents report to the run controllers, and not to a cell. | They need that connection for declared processes anyway, and a cell without a controller then stops no transition. | The design's drawing, in which agents belong to cells. |
 | A cell plans archive files, but the run controller commits the trims. | Withdrawing a lost file and trimming its ticks must exclude each other. One lock in one process does that. The cost is one trimmed tick per log in the run controller. | Trims by the cells. |
-| A cell's controller has one watch of all live keys, and drops other cells' before decoding them. | A slot's record, extents and losses change in one transaction, and several watches would split it. No stored key moves. | A prefix per cell, which needs a migration of every key. |
+| Nobody watches the slots' records and extents. A cell's controller lists its own at the start of its term, and after a commit that is refused or has an unknown outcome (`etcd/mirror.py`). | Only the active controller writes them, so the results of its commits keep its copy current. No stored key moves. | One watch of all live keys, which was built first: every controller then received every cell's commits, which `large` could not sustain. A prefix per cell, which needs a migration of every key. |
 | After a rollback, the run controller writes one key per cell, which every commit of that cell compares. | A cell that noticed nothing can change nothing. | |
 
 Commits do not compare the directives for `declare-lost`. A cell that has not seen a declaration only waits longer. One

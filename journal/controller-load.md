@@ -1,5 +1,7 @@
 # Keeping queries from delaying a failover
 
+**Status:** superseded by the work queue of [log-bookkeeping](log-bookkeeping.md), and by [cells](cells.md).
+
 ## Problem
 
 Two of two chaos trials on `lab` lost data at commit 3c0aa1e, with peak ages of 32 and 20 s. Grants took 4 to 11 s. Earlier

@@ -1,5 +1,7 @@
 # Failover latency on `lab`
 
+**Status:** superseded by [save-first](save-first.md). No save waits for either now.
+
 ## Roofline
 
 | Step | Seconds |

@@ -1,5 +1,7 @@
 # 1,080 servers on one machine
 
+**Status:** superseded by [cells](cells.md). No timer depends on the cluster's size now.
+
 ## Problem
 
 `large` (1,080 servers, 6,000 slots, 8,227 OS processes) did not become healthy in 170 s on 32 cores. The controller's

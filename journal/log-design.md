@@ -1,5 +1,7 @@
 # The log: no rolling, and a check before sealing
 
+**Status:** superseded by [save-first](save-first.md). Daemons still send their own heartbeats.
+
 These two choices were made by reasoning before the first version; the rejected options were not built.
 
 ## Segments are not rolled

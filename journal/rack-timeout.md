@@ -1,5 +1,7 @@
 # Detecting the loss of a whole rack
 
+**Status:** superseded by [save-first](save-first.md). A standby saves before any controller has noticed the failure.
+
 ## Problem
 
 Detection was 0.36 s of a 0.64 s peak unsaved age. The failure timeout, 0.378 s on `lab`, is the 0.25 s stall tolerance

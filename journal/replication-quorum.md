@@ -1,5 +1,7 @@
 # All of 2 replicas, or any 2 of 3
 
+**Status:** superseded by [save-first](save-first.md). A writer still makes two copies, but on any two nodes of its nodeset.
+
 With all of 2, a writer waits for a timeout when one replica dies. With any 2 of 3 it does not, so the quorum should lower
 the peak unsaved age of a rack loss. Commit `8cbcc4f` builds it; run it with `--set replica_count=3`.
 

@@ -1,5 +1,7 @@
 # When every disk is slow
 
+**Status:** superseded by [save-first](save-first.md), which removed both.
+
 ## Problem
 
 A simulated scenario makes each commit of every disk take the sum of two uniform draws from 0 to 1 s, and kills an owner

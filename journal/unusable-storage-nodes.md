@@ -1,5 +1,7 @@
 # Storage nodes that only their heartbeats reach
 
+**Status:** superseded by [route-by-progress](route-by-progress.md) and [leases-by-progress](leases-by-progress.md). Writers bypass such a node, and it stays listed.
+
 ## Problem
 
 One chaos trial on `small` (seed 3864075019) left a fragment unsaved for 11.5 s, and one on `lab` moved 87 healthy slots. Their

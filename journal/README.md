@@ -1,0 +1,150 @@
+# Journal
+
+Each file records one decision: the problem, the options, their figures and what failed. It describes the code of its own time.
+[Architecture](../docs/architecture.md) describes today's design. In files older than [cells](cells.md), "the controller" is
+one process that did the work of both kinds.
+
+A **record** has measurements or findings at the commits that it names, and no decision that could be superseded.
+
+## The log and failover
+
+| File | Subject | Status |
+|---|---|---|
+| [save-first](save-first.md) | Two writers hold leases at all times, and the log is decided after the data is saved. | Holds in part. [route-by-progress](route-by-progress.md) and [leases-by-progress](leases-by-progress.md) replace its rules of help and eviction. |
+| [log-bookkeeping](log-bookkeeping.md) | Bounded commits, pages of extents, and one work queue. | Holds |
+| [rebuilding-extent-logs](rebuilding-extent-logs.md) | One retired lease rebuilds the logs after a rollback or a migration. | Holds |
+| [second-failure](second-failure.md) | Repair starts as soon as a node counts as down. | Holds |
+| [failover-measurements](failover-measurements.md) | Failover with standbys, beside release 0.1.0 and Ray. | Record |
+| [log-design](log-design.md) | Chains of sealed segments, with spools. | Superseded by [save-first](save-first.md). Daemons still send their own heartbeats. |
+| [backfill](backfill.md) | A third log for a look-back that the raw log had passed. | Superseded by [save-first](save-first.md). A late look-back is now one more extent. |
+| [replication-quorum](replication-quorum.md) | A write needs all of 2 fixed replicas, not any 2 of 3. | Superseded by [save-first](save-first.md). A writer still makes two copies, but on any two nodes of its nodeset. |
+| [rack-timeout](rack-timeout.md) | A shorter timeout for the silence of a whole rack. | Superseded by [save-first](save-first.md). A standby saves before any controller has noticed the failure. |
+| [failover-latency](failover-latency.md) | Shortening a failover that went through the controller and etcd. | Superseded by [save-first](save-first.md). No save waits for either now. |
+| [slow-disks](slow-disks.md) | Spools and seals while every disk is slow. | Superseded by [save-first](save-first.md), which removed both. |
+
+## Slow servers and overload
+
+| File | Subject | Status |
+|---|---|---|
+| [route-by-progress](route-by-progress.md) | Writers share a slot's work and choose copysets by their own progress. | Holds |
+| [leases-by-progress](leases-by-progress.md) | Auxiliary writers, eviction on evidence, and nodesets of five. | Holds |
+| [routing-on-separate-machines](routing-on-separate-machines.md) | Tuning those rules on 18 servers. | Holds |
+| [idle-writers](idle-writers.md) | Writers without a window poll and report less often. | Holds |
+| [cpu-overload](cpu-overload.md) | Four feedback loops that turned a lack of CPU time into more work. | Holds in part. [log-bookkeeping](log-bookkeeping.md) replaces its slices, and [leases-by-progress](leases-by-progress.md) its rules of eviction. |
+| [overload](overload.md) | Loss reasons and stability at the limit of disks and links. | Holds in part. [route-by-progress](route-by-progress.md) replaces its windows and its sharing of a backlog. |
+| [unusable-storage-nodes](unusable-storage-nodes.md) | The controller replaces storage nodes that writers report as late. | Superseded by [route-by-progress](route-by-progress.md) and [leases-by-progress](leases-by-progress.md). Writers bypass such a node, and it stays listed. |
+
+## Controllers
+
+| File | Subject | Status |
+|---|---|---|
+| [cells](cells.md) | One run controller, and one controller per cell. | Holds |
+| [cell-loans](cell-loans.md) | A cell borrows capacity, and no slot changes its cell. | Holds |
+| [starved-controller](starved-controller.md) | A controller without CPU time yields its term. | Holds |
+| [control-plane-history](control-plane-history.md) | What a controller cannot know is shown as unknown, and its outages are recorded. | Holds |
+| [controller-load](controller-load.md) | A time budget for each kind of query. | Superseded by the work queue of [log-bookkeeping](log-bookkeeping.md), and by [cells](cells.md). |
+| [large-cluster](large-cluster.md) | 1,080 servers under one controller, with timers that grow with the size. | Superseded by [cells](cells.md). No timer depends on the cluster's size now. |
+
+## Runs, alerts and commands
+
+| File | Subject | Status |
+|---|---|---|
+| [run-control-record](run-control-record.md) | One etcd key orders all runs and dumps. | Holds |
+| [direct-path](direct-path.md) | Alerts and transitions reach the writers without a controller. | Holds |
+| [alert-acknowledgement](alert-acknowledgement.md) | An alert succeeds only when writers hold its window. | Holds in part. [direct-path](direct-path.md) changes which agents a command asks, and what a writer checks. |
+| [alert-paths](alert-paths.md) | An alert goes both to etcd and to the agents. | Holds in part. [alert-acknowledgement](alert-acknowledgement.md) replaces its spread of calls and its rule of the earliest acceptance. |
+| [command-preconditions](command-preconditions.md) | A command names the state that it expects. | Holds |
+| [configuration-parsing](configuration-parsing.md) | Types, limits and truncation of the YAML file. | Holds |
+| [command-latency](command-latency.md) | The start-up and the slow paths of each command. | Record |
+
+## Health, alarms and clocks
+
+| File | Subject | Status |
+|---|---|---|
+| [health-from-outcomes](health-from-outcomes.md) | Health follows from what is saved, not from known causes. | Holds. Since [cells](cells.md), its bound of 3 s applies at any size. |
+| [alarm-causes](alarm-causes.md) | One fault raises one alarm. | Holds |
+| [supernova-live-time](supernova-live-time.md) | The share of time in which a burst would have been dumped. | Holds |
+| [cluster-clock](cluster-clock.md) | No single front-end or wall clock is trusted. | Holds |
+| [status-snapshot](status-snapshot.md) | Polling clients share one read of etcd and one health report. | Holds |
+| [shift-console](shift-console.md) | The console polls the ordinary API, and has no build step. | Holds |
+
+## etcd
+
+| File | Subject | Status |
+|---|---|---|
+| [etcd-client](etcd-client.md) | Probes, resends, and a receipt that applies each commit once. | Holds |
+| [etcd-members](etcd-members.md) | A member that restarts rejoins as a learner. | Holds |
+| [etcd-memory](etcd-memory.md) | Settings that bound etcd's memory. | Holds |
+| [etcd-versions](etcd-versions.md) | Supported versions, and their known faults. | Holds |
+| [older-store](older-store.md) | Detecting and recovering a store that has gone back in time. | Holds in part. [rebuilding-extent-logs](rebuilding-extent-logs.md) replaces its rebuilding of chains, and [cells](cells.md) divides the recovery. |
+| [reads-after-an-election](reads-after-an-election.md) | Reads go through the Raft log. | Holds in part. Since [failover-latency](failover-latency.md), they do so only after a late read. |
+
+## Storage and the data path
+
+| File | Subject | Status |
+|---|---|---|
+| [data-path](data-path.md) | Threads, fewer copies and several connections for one fast slot. | Holds |
+| [repair-throughput](repair-throughput.md) | Repair in batches, on all idle disks. | Holds |
+| [hardware-and-capacity](hardware-and-capacity.md) | A process per disk, the data network, cabling and measured capacity. | Holds |
+| [storage-log-format](storage-log-format.md) | One log for all slots, which survives damage. | Holds in part. [save-first](save-first.md) replaces its segments and stored fences. |
+| [storage-write-path](storage-write-path.md) | The system calls and group commits of a storage node. | Holds in part. Fences need no commit since [save-first](save-first.md), and small commits now have a minimum interval. |
+| [storage-capacity](storage-capacity.md) | Every byte counts toward a disk's capacity. | Holds in part. Since [save-first](save-first.md), nodes store no gaps or fences. |
+| [throughput](throughput.md) | The first speed-ups of capture, export and archiving. | Holds in part. [data-path](data-path.md) and [archive-throughput](archive-throughput.md) have the later designs. |
+
+## Archive and reading
+
+| File | Subject | Status |
+|---|---|---|
+| [archive-and-retention](archive-and-retention.md) | Logs are archived, not runs. A file is staged, catalogued and then published. | Holds in part. [rebuilding-extent-logs](rebuilding-extent-logs.md) changes where files end, and [archive-throughput](archive-throughput.md) how dumps are divided. |
+| [archive-throughput](archive-throughput.md) | The speed of archiving, `verify` and `export`. | Holds |
+| [getting-data-out](getting-data-out.md) | Downloads, off-site marks, tags and time ranges. | Holds |
+| [reading-saved-data](reading-saved-data.md) | One stateless endpoint returns pages of a log. | Holds in part. Since [live-followers](live-followers.md), followers ask the writers and not a controller. |
+
+## Declared processes and triggers
+
+| File | Subject | Status |
+|---|---|---|
+| [process-supervision](process-supervision.md) | A monitor for each process outlives the agent. | Holds |
+| [process-transitions](process-transitions.md) | Processes get target states, in the order of the data flow. | Holds |
+| [process-absences](process-absences.md) | A run records when a required process was missing. | Holds |
+| [last-good-version](last-good-version.md) | A failed rollout returns to the last good version. Dump events and limits. | Holds |
+| [live-followers](live-followers.md) | Followers work without a run or a control plane. | Holds |
+| [deaf-listener](deaf-listener.md) | The listener notices when it would miss a notice. | Holds |
+| [run-types-and-rollouts](run-types-and-rollouts.md) | Run types, ports, rollouts and limits. | Holds in part. [last-good-version](last-good-version.md) replaces its rollouts and cgroups. |
+| [followers-and-alert-feeds](followers-and-alert-feeds.md) | Followers' checkpoints, and the listener for alert feeds. | Holds in part. [live-followers](live-followers.md) and [deaf-listener](deaf-listener.md) have the later designs. |
+
+## Security
+
+| File | Subject | Status |
+|---|---|---|
+| [tokens-without-etcd](tokens-without-etcd.md) | Revocable tokens that work without a quorum. | Holds |
+| [credential-rotation](credential-rotation.md) | Rotation replaces the installer's token, and refuses an early phase. | Holds |
+
+## Test methods
+
+| File | Subject | Status |
+|---|---|---|
+| [seeded-simulation](seeded-simulation.md) | The real daemons on virtual time, and what the seeds found. | Holds |
+| [cell-simulation](cell-simulation.md) | Several cells on virtual time. | Holds |
+| [fault-injection](fault-injection.md) | Faults without root, and without hooks in the product. | Holds |
+| [slow-faults](slow-faults.md) | Slow links, disks and CPUs as faults. | Holds |
+| [synthetic-frontend](synthetic-frontend.md) | A fragment is a function of the seed, slot, stream and tick. | Holds |
+| [audit](audit.md) | How the audit detects a false loss or a missing fence. | Holds |
+| [chaos](chaos.md) | Random faults on real processes, with every trial. | Holds |
+| [checking-replies](checking-replies.md) | Status and alert replies are checked against what happened. | Holds |
+| [ring-headroom](ring-headroom.md) | Negative ring headroom fails a test. | Holds |
+| [benchmark-method](benchmark-method.md) | Figures come from the writers' traces, with one cluster per trial. | Holds |
+
+## Reviews and investigations
+
+| File | Subject | Status |
+|---|---|---|
+| [promise-check](promise-check.md) | The independent checks of P1 to P6, and their findings. | Record |
+| [replaced-tests](replaced-tests.md) | Whether each replaced test is as strict as before. | Record |
+| [release-review](release-review.md) | The review of release 0.1.0. | Record |
+| [style-review](style-review.md) | The code beside its style examples. | Record |
+| [separate-machines](separate-machines.md) | Installation, upgrades and failures on separate machines. | Record |
+| [noise](noise.md) | Why short stalls and packet loss moved healthy slots. | Record |
+| [memory-growth](memory-growth.md) | Why daemons grew in chaos trials. | Record |
+| [two-core-slack](two-core-slack.md) | Making the demo and the tests pass on two cores. | Record |
+| [baseline](baseline.md) | The first figures of `rack-loss`. | Record |
