@@ -1,6 +1,6 @@
-"""Requests to archivers, and to the active controller about the file catalogue.
+"""Requests to archivers, and to the run controller about the file catalogue.
 
-A new file is staged, catalogued in etcd, and only then published under its final name. The controller catalogues no
+A new file is staged, catalogued in etcd, and only then published under its final name. The run controller catalogues no
 staged file that overlaps another file, so no crash or link cut archives a tick twice.
 """
 
@@ -71,7 +71,7 @@ class ArchiverReport(Message, kw_only=True):
 
 
 class PollArchiver(Request[ArchiverReport], kw_only=True):
-    # A new value asks for the full inventory. The controller changes it after every failed poll.
+    # A new value asks for the full inventory. The run controller changes it after every failed poll.
     session: str
     max_bytes_per_s: float
     disk_capacity_bytes: int | None

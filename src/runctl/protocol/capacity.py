@@ -11,7 +11,7 @@ class MeasuredRates(Message):
 
 
 class MeasureRates(Request[MeasuredRates]):
-    """From the active controller to a readout process or storage node."""
+    """From a cell's controller to a readout process or storage node."""
 
     required_bytes_per_s: float
     # The storage nodes to send to.

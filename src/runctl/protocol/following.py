@@ -23,7 +23,7 @@ class LogTail(Struct, array_like=True, gc=False):
     extents: list[Extent]
     # The highest epoch of the earlier extents.
     previous_epoch: Epoch
-    # The ticks that are saved, lost or final. Only the controller can describe those that `extents` omit.
+    # The ticks that are saved, lost or final. Only the cell's controller can describe those that `extents` omit.
     settled_ranges: list[TickRange]
     requested_ranges: list[TickRange]
 

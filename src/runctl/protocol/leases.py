@@ -1,4 +1,4 @@
-"""Messages between the active controller and the readout processes, and between the writers of a slot."""
+"""Messages between a cell's controller and its readout processes, and between the writers of a slot."""
 
 from enum import StrEnum
 

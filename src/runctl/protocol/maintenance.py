@@ -1,4 +1,4 @@
-"""Requests to the active controller about disks, drains and lost storage nodes."""
+"""Requests to the run controller about disks, drains and lost storage nodes. It asks the cells where needed."""
 
 from enum import StrEnum
 

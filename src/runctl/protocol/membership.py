@@ -1,4 +1,8 @@
-"""How daemons and controllers find and observe each other."""
+"""How daemons and controllers find and observe each other.
+
+The controllers of a readout process or storage node are those of its cell, and of any other cell that uses it. Those of
+an agent, an archiver or a cell's controller are the run controllers.
+"""
 
 from collections.abc import Iterable
 
@@ -36,17 +40,17 @@ def merge_marks(marks: Iterable[HighWaterMarks]) -> HighWaterMarks:
 
 
 class MarksReport(Message):
-    """The reply to GetMarks. A daemon also sends it to every controller when the direct path has raised its marks."""
+    """The reply to GetMarks. A daemon also sends it to its controllers when the direct path has raised its marks."""
 
     marks: HighWaterMarks
 
 
 class GetMarks(Request[MarksReport]):
-    """Asks the active controller for the highest marks of all the daemons that it has heard."""
+    """Asks the run controller for the highest marks of all the daemons that it has heard."""
 
 
 class Register(Message):
-    """The first message on a daemon's connection to each controller."""
+    """The first message on a daemon's connection to each of its controllers."""
 
     node: str
     incarnation: Incarnation
@@ -80,7 +84,7 @@ class GetLeadership(Request[Leadership]):
 
 
 class Heartbeat(Message, array_like=True):
-    """A datagram from a daemon to every controller."""
+    """A datagram from a daemon to each of its controllers."""
 
     node: str
     incarnation: Incarnation
@@ -101,14 +105,14 @@ class ControllerHeartbeat(Heartbeat):
 
 
 class NodeExit(Message):
-    """An agent's immediate report to every controller that a built-in daemon has exited."""
+    """An agent's immediate report to the run controllers that a daemon has exited. The active one tells the cells."""
 
     node: str
     pid: int
 
 
 class StorageReport(Message, kw_only=True):
-    """From a storage node to every controller: on connecting, once a second, and at once when its state changes."""
+    """From a storage node to its controllers: on connecting, once a second, and at once when its state changes."""
 
     # The lowest priority that the node admits.
     min_priority: Priority
@@ -127,13 +131,13 @@ class StorageReport(Message, kw_only=True):
 
 
 class DataLinkPeers(Message):
-    """From the active controller to a storage node with a `data_host`: the nodes with which it checks its link."""
+    """From a cell's controller to a storage node with a `data_host`: the nodes with which it checks its link."""
 
     addresses: list[Address]
 
 
 class ScheduleUpdate(Message):
-    """For readout processes and agents, from the active controller and by the direct path."""
+    """For readout processes and agents, from their active controllers and by the direct path."""
 
     schedule: Schedule
     # None until the sender has reached a front-end.
@@ -147,4 +151,4 @@ class RunStateCacheReport(Message):
 
 
 class GetRunStateCache(Request[RunStateCacheReport]):
-    """From a controller that recovers an older store to readout processes and agents."""
+    """From a run controller that recovers an older store to readout processes and agents."""

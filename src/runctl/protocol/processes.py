@@ -19,7 +19,7 @@ class ProcessState(StrEnum):
     # It fails repeatedly.
     BACKOFF = "backoff"
     STOPPING = "stopping"
-    # Only the controller reports these two: no server can take the replica, or the server's agent is silent.
+    # Only the run controller reports these two: no server can take the replica, or the server's agent is silent.
     UNPLACED = "unplaced"
     UNKNOWN = "unknown"
 
@@ -52,7 +52,7 @@ class FailureReport(Struct, frozen=True, kw_only=True):
 
 
 class ProcessReport(Message):
-    """From an agent to the active controller, whenever it changes."""
+    """From an agent to the run controller, whenever it changes."""
 
     processes: list[ProcessStatus]
     # Each is repeated until `FailuresRecorded` names it.
@@ -66,7 +66,7 @@ class FailuresRecorded(Message):
 
 
 class SpecVersion(Message):
-    """From the active controller to an agent, which fetches the spec if its own has another digest."""
+    """From the run controller to an agent, which fetches the spec if its own has another digest."""
 
     generation: int
     digest: str

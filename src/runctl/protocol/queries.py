@@ -1,4 +1,4 @@
-"""Requests to the active controller about slots, servers and logs."""
+"""Requests to the run controller about health and servers, and to the cells' controllers about slots and logs."""
 
 from bisect import bisect_right
 from enum import StrEnum

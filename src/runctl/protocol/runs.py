@@ -31,7 +31,7 @@ class AlertStatusList(Message):
 
 
 class ReportAlerts(Request[AlertStatusList]):
-    """From an agent to the active controller: every alert that it holds."""
+    """From an agent to the run controller: every alert that it holds."""
 
     alerts: list[Alert]
 

@@ -156,7 +156,7 @@ class CopyProgress(Message):
 class CopyRanges(Request[CopyProgress]):
     """Fetch from `sources` the ticks of `ranges` that the node lacks or knows to be damaged. No fence applies.
 
-    One request does a bounded amount of work. The controller repeats it while `copied_ticks` is positive.
+    One request does a bounded amount of work. A cell's controller repeats it while `copied_ticks` is positive.
     """
 
     ranges: list[LogRange]
@@ -179,7 +179,7 @@ class StorageSettings(Message):
 
 
 class GetStorageSettings(Request[StorageSettings]):
-    """From a storage node to the active controller, periodically, so that a missed trim is never missed for long."""
+    """From a storage node to its cell's controller, periodically, so that a missed trim is never missed for long."""
 
     node: str
     logs: list[LogId]
