@@ -92,19 +92,25 @@ class WorkQueue:
             self._due_times[item, priority] = due_time
             heapq.heappush(self._timers, (due_time, next(self._sequences), item, priority))
 
-    async def run_for_keys(self, handler: Callable[[KeyT], None], keys: Iterable[KeyT], priority: WorkPriority) -> None:
-        """Call `handler` for each of `keys` in order, and return when all have run. A key that fails is not retried."""
+    async def run_for_keys(
+        self, handler: Callable[[KeyT], None], keys: Iterable[KeyT], priority: WorkPriority, max_queued_count: int = 1
+    ) -> None:
+        """Call `handler` for each of `keys` in order, and return when all have run. A key that fails is not retried.
+
+        Under a backlog of more urgent items, each `max_queued_count` keys wait for one pass over that backlog.
+        """
         remaining, finished = deque(keys), asyncio.Event()
 
-        def handle_next_key(_key: None) -> None:
+        def handle_next_key(index: int) -> None:
             self._call_handler(WorkItem(handler, remaining.popleft()))
-            if remaining:
-                self.add_item(handle_next_key, None, priority)
-            else:
+            if len(remaining) >= max_queued_count:
+                self.add_item(handle_next_key, index, priority)
+            elif not remaining:
                 finished.set()
 
+        for index in range(min(len(remaining), max_queued_count)):
+            self.add_item(handle_next_key, index, priority)
         if remaining:
-            self.add_item(handle_next_key, None, priority)
             await finished.wait()
 
     async def map_keys(
@@ -117,7 +123,7 @@ class WorkQueue:
         def collect_result(key: KeyT) -> None:
             results.append(function(key))
 
-        await self.run_for_keys(collect_result, keys, priority)
+        await self.run_for_keys(collect_result, keys, priority, max_queued_count=len(keys))
         if len(results) < len(keys):
             raise RuntimeError(f"{len(keys) - len(results)} of {len(keys)} work items failed; see the controller's log")
         return results

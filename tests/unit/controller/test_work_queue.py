@@ -97,3 +97,20 @@ def test_failing_item_is_reported_and_retried_while_other_keys_run():
         assert (worker.keys, list(queue.list_conditions())) == ([8, 7], [])
 
     run_with_worker(play_script)
+
+
+def test_query_waits_for_a_lasting_backlog_once_and_not_once_per_key():
+    backlog_size, key_count = 100, 50
+
+    async def play_script(worker, queue):
+        def repeat_key(key):
+            worker.handle_key(key)
+            queue.add_item(repeat_key, key, WorkPriority.LEASES)
+
+        for key in range(backlog_size):
+            queue.add_item(repeat_key, key, WorkPriority.LEASES)
+        await queue.map_keys(worker.handle_key, range(key_count), WorkPriority.QUERIES)
+        # An iteration runs four items by priority, and then the oldest one.
+        assert len(worker.keys) <= backlog_size + 5 * (key_count + 1)
+
+    run_with_worker(play_script)
