@@ -35,12 +35,46 @@ and no full one. On `small` with 600 slots, the active controller was paused 30 
 | Before | 67, 74, 67 to 129, 92, 145 | 9 and rising |
 | A full collection when a term ends | 74, 67, 67 to 92, 90, 87 | 2 |
 
-The term that has just ended is still referenced then, and goes with the next. The threshold stays, for the active controller's latency.
+The term that had just ended was still referenced then; see the next section. The threshold stays, for the active controller's latency.
 That this also caused the 72 MB in `cpu-overload.md` is an inference: its number of terms was not recorded, and the trial on `lab` was not repeated after the fix.
 
 The earlier guess, 18,000 extents, explains only 12 MB of a controller. In etcd they were 18,000 keys that repair rewrote one by one, and are now
 [600 pages](log-bookkeeping.md#extent-pages). Whether that removes etcd's 71 to 76 MB is not shown: in the overloaded trial, the one member that lived long enough
 went from 48 to 65 MiB of anonymous memory. `etcd-memory.md` explains its growth before its settings changed.
+
+## Bursts on `lab`
+
+Three trials with the trigger failed the check: a controller grew from 102 to 189 MB, etcd from 81 to 164, and a replica from 169 to 298.
+None is an unbounded leak. Everything below ran once, on a shared machine at a load average of 100 to 200.
+
+**The controller** had two causes, found by counting its objects on `small` with 600 slots.
+
+- The term that had just ended stayed until the next one ended. The earlier guess, timers and replies, was wrong: the controller kept the
+  cancelled task, and so its traceback. That was 130,000 to 480,000 of about 1.5 million allocated blocks. It now drops the task, and
+  `test_term_memory.py` requires every ended term to be freed.
+- Most of the rest is live: 41,000 to 60,000 extents that were not yet trimmed, with their copysets, and up to 10,000 leases. After the faults,
+  one controller's blocks fell from 1.28 to 0.63 million, but its resident memory stayed at 130 MiB. Sharing equal copysets was not built.
+
+**The replica.** The first guess was httpx's reference cycle between a response and its stream. That is real and is fixed, but a replica on `lab`
+still went from 162 to 320 MiB, in steps. Five variants then ran side by side on `small` at 4 MB/s, through five pauses of all API servers:
+
+| Variant | Anonymous MiB at the start, and after each pause |
+|---|---|
+| Unchanged | 76, 88, 114, 98, 134, 120 |
+| A full collection every second | 80, 97, 85, 96, 116, 132 |
+| `malloc_trim` every second | 61, 54, 58, 68, 88, 91 |
+| A fixed mmap threshold of 1 MiB | 52, 52, 52, 53, 53, 52 |
+| One arena (chosen) | 55, 58, 51, 49, 47, 49 |
+
+So each request's thread grew another of glibc's arenas. The threshold would make the program's own large arrays fault on each allocation.
+
+**etcd** keeps its Raft entries in memory. Five minutes on `lab` wrote 98 MiB of them: 39 of extent pages, 37 of slot records and 15 of the
+trigger's checkpoints. A single member that was given 21,000 entries of 10 kB levelled off at 113 to 135 MiB with `snapshot-count` 5,000, and at
+84 to 87 MiB with 500. It is now 1,000. But etcd 3.4 always keeps 5,000 more, and a trial on `lab` spends its few minutes filling those: members still went from
+about 51 to 162 or 187 MiB over a whole trial, **so they can still fail the check.** Smaller records would help. Compression was rejected, because
+backups hold each value as JSON text.
+
+The check needs eight samples of a process. A trial of 100 faults on `lab` took five, so `resources` was empty and nothing was checked.
 
 ## `tests/lab/test_feared_failures.py`
 
