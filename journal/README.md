@@ -83,6 +83,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 
 | File | Subject | Status |
 |---|---|---|
+| [data-path-cpu](data-path-cpu.md) | Polled peer reports, shared timers and a minimum commit interval. | Holds |
 | [data-path](data-path.md) | Threads, fewer copies and several connections for one fast slot. | Holds |
 | [repair-throughput](repair-throughput.md) | Repair in batches, on all idle disks. | Holds |
 | [hardware-and-capacity](hardware-and-capacity.md) | A process per disk, the data network, cabling and measured capacity. | Holds |
