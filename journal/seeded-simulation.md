@@ -130,4 +130,4 @@ of 20,000 for 15 minutes, and each finished at least 5,750. The sweep was not re
 | 20579 | Data that was [saved a day ahead](cluster-clock.md#data-saved-ahead-of-the-clock) fenced that day. | Fixed in 2afd7fd |
 | 240442 | After a blackout, with the front-end's clock at three times its rate, 2 s were recorded as `ring_overrun` while the ring held them. | Passes at 9f5537f, but any change reorders a seed, so that does not show a fix |
 | 145571 | Just after a blackout, health was `healthy` although every slot had been stalled for 3.4 s. | Fixed in 9f5537f |
-| 360997 | With 300 slots, repair missed its 15 s limit: it had 3,015 extents, and does 150 per second. | Open |
+| 360997 | With 300 slots, repair missed its 15 s limit: it had 3,015 extents, and does 150 per second. | It passes since repair became event-driven, which also reordered its events. |
