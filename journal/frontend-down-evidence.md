@@ -25,6 +25,7 @@ All four paths now use one range of ticks per outage, which the writer computes 
 
 - Silence was first recorded for each slot. A slot that a process got during the outage then had one fragment of `ring_overrun`.
 - One confirmation was not enough. At the end of a partition, witnesses answered while their own earlier attempts to connect timed out.
+- With packet loss on every link, seed 720099 had two rounds of polls fail. A witness whose own reads were answered in the last 2 s now objects.
 - A range that ended 3 s after the last evidence missed ticks when the controller's clock stepped before the writer's. A range is now open
   while its evidence is fresh.
 - A writer that started just after an outage reported its last fragment as an overrun. Another writer's outage now takes precedence.

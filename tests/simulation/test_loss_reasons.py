@@ -165,6 +165,13 @@ def cut_owner_from_frontend_and_kill_standby(cluster):
     return isolate_owner_and_kill_standby(cluster, [FRONTEND.host])
 
 
+def cut_both_writers_from_frontend_and_drop_polls(cluster):
+    """The third readout server goes on reading, but the polls that it relays time out, as on a lossy link."""
+    hosts = [get_host(cluster, name) for name in list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)]
+    with patch("runctl.readout.daemon.POLL_TIMEOUT_S", 0.0):
+        yield from cut_links(cluster, hosts, [FRONTEND.host])
+
+
 def isolate_all_writers(cluster):
     return cut_links(cluster, list_readout_hosts(cluster), list_hosts(cluster))
 
@@ -182,6 +189,7 @@ def isolate_frontend_and_kill_owner(cluster):
     [
         (isolate_owner_and_kill_standby, GapReason.RING_OVERRUN),
         (cut_owner_from_frontend_and_kill_standby, GapReason.RING_OVERRUN),
+        (cut_both_writers_from_frontend_and_drop_polls, GapReason.RING_OVERRUN),
         (isolate_all_writers, GapReason.RING_OVERRUN),
         (isolate_frontend, GapReason.FRONTEND_DOWN),
         (isolate_frontend_and_kill_owner, GapReason.FRONTEND_DOWN),

@@ -69,6 +69,10 @@ class FrontendClient:
     def is_silent(self) -> bool:
         return self._is_unreachable(MIN_OUTAGE_SILENCE_S, get_monotonic_time())
 
+    @property
+    def has_recent_reply(self) -> bool:
+        return get_monotonic_time() - self.reply_time < MIN_OUTAGE_SILENCE_S
+
     def is_suspected(self, slot: SlotSpec) -> bool:
         """Return whether further requests must soon confirm a fault of `slot`, or show its end."""
         return self._failure_count > 0 or self._checker.is_suspected(slot)

@@ -10,6 +10,8 @@ from runctl.protocol.clock import PollFrontend
 from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
+# The code of a refused poll if the front-end has answered the witness's own reads, so that its link is only lossy.
+RECENTLY_ANSWERED = "recently_answered"
 WITNESS_COUNT = 4
 WITNESS_TIMEOUT_S = 2 * POLL_TIMEOUT_S
 
@@ -47,8 +49,8 @@ class FrontendWitnesses:
         """Return whether `frontend` answered `witness`, or None if `witness` itself did not answer."""
         try:
             await self._peers.call(witness, PollFrontend(frontend), WITNESS_TIMEOUT_S)
-        except RefusedError:
-            return False
+        except RefusedError as error:
+            return error.code == RECENTLY_ANSWERED
         except TransportError:
             return None
         return True

@@ -8,7 +8,7 @@ from runctl.capacity.probes import add_probe_handlers
 from runctl.frontend.client import FrontendClient
 from runctl.frontend.clock import POLL_TIMEOUT_S, ProcessClock
 from runctl.frontend.replies import RingGeometry
-from runctl.frontend.witnesses import FrontendWitnesses
+from runctl.frontend.witnesses import RECENTLY_ANSWERED, FrontendWitnesses
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
 from runctl.node.cell_links import CellLinks
@@ -84,7 +84,10 @@ class Readout:
         try:
             return await self._frontend_peers.call(poll.address, ReadRings(), POLL_TIMEOUT_S)
         except TransportError as error:
-            raise RefusedError(f"front-end {poll.address} did not answer: {error}") from error
+            reason = f"front-end {poll.address} did not answer: {error}"
+            if self.slots.scheduler.has_recent_reply(poll.address):
+                raise RefusedError(reason, RECENTLY_ANSWERED) from error
+            raise RefusedError(reason) from error
 
     def _set_assignment(self, assignment: Assignment) -> None:
         self._assignment = assignment

@@ -103,6 +103,9 @@ class ReadScheduler:
     def get_frontend(self, capture: SlotCapture) -> FrontendClient:
         return self._sources[capture.spec.frontend].client
 
+    def has_recent_reply(self, frontend: Address) -> bool:
+        return frontend in self._sources and self._sources[frontend].client.has_recent_reply
+
     def set_captures(self, captures: Iterable[SlotCapture]) -> None:
         self._captures = {capture.spec.slot: capture for capture in captures}
         for source in self._sources.values():
