@@ -126,6 +126,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 | File | Subject | Status |
 |---|---|---|
 | [seeded-simulation](seeded-simulation.md) | The real daemons on virtual time, and what the seeds found. | Holds |
+| [real-cells](real-cells.md) | Several cells on real clusters, and what a cell without a controller shows. | Holds |
 | [cell-simulation](cell-simulation.md) | Several cells on virtual time. | Holds |
 | [fault-injection](fault-injection.md) | Faults without root, and without hooks in the product. | Holds |
 | [slow-faults](slow-faults.md) | Slow links, disks and CPUs as faults. | Holds |
