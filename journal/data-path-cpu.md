@@ -80,6 +80,16 @@ first append of every takeover skipped the commit interval, gave these. A star m
 | `process-kill`, time to resume | 0.037, 0.040, 0.040* s | 0.016, 0.14*, 0.28* s |
 | `process-kill`, cores | 13.3, 13.8, 14.5 | 11.9, 12.0, 12.9 |
 
+`throughput` gave these rates in GB/s, in two alternating trials. A third of each exceeded a time limit of 75 s. One slot is slower in
+both, and two trials do not show whether that is noise.
+
+| Case | b2e14a3 | fa5aa5b |
+|---|---|---|
+| Six slots to the disk | 1.58, 1.56 | 1.46, 1.48 |
+| One slot to the disk | 1.64, 1.62 | 1.67, 1.69 |
+| Six slots to tmpfs | 2.24, 2.20 | 1.85, 2.25 |
+| One slot to tmpfs | 1.94, 1.84 | 2.00, 2.16 |
+
 ## What stands in the way
 
 - With no run, the controllers, etcd and the agents use 1.1 of the 3.2 cores. A writer's 12 ms per second go to heartbeats, progress
