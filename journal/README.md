@@ -29,6 +29,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 | [route-by-progress](route-by-progress.md) | Writers share a slot's work and choose copysets by their own progress. | Holds |
 | [leases-by-progress](leases-by-progress.md) | Auxiliary writers, eviction on evidence, and nodesets of five. | Holds |
 | [routing-on-separate-machines](routing-on-separate-machines.md) | Tuning those rules on 18 servers. | Holds |
+| [saturated-links-and-disks](saturated-links-and-disks.md) | The local copy, and the order of work when links or disks are saturated. | Holds |
 | [idle-writers](idle-writers.md) | Writers without a window poll and report less often. | Holds |
 | [cpu-overload](cpu-overload.md) | Four feedback loops that turned a lack of CPU time into more work. | Holds in part. [log-bookkeeping](log-bookkeeping.md) replaces its slices, and [leases-by-progress](leases-by-progress.md) its rules of eviction. |
 | [overload](overload.md) | Loss reasons and stability at the limit of disks and links. | Holds in part. [route-by-progress](route-by-progress.md) replaces its windows and its sharing of a backlog. |
