@@ -108,6 +108,28 @@ No finished trial is left out; one on `lab` was cancelled at a load of 200. The 
 - **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
   old log, and the second exited at each attempt to start empty from the third. It is not fixed.
 
+### With cell controllers
+
+The machine was shared, and the code changed between trials.
+
+| Profile, seeds | Peak load | Bursts | Incomplete | Slowest alert, s | Other failures |
+|---|---|---|---|---|---|
+| `small`, 1001, before the cells | 90 | 30 | 0 | 1.73 | |
+| `small`, 2001 and 2003 to 2007 | 85 to 460 | 120 | 0 | 3.67 | |
+| `small`, 2002 | 290 | 20 | **4** | 8.75 | |
+| `small`, 2009 | 247 | 20 | **1** | 4.79 | |
+| `small`, 2011 | 265 | 20 | 0 | 3.59 | **The audit** found an altered archive copy. |
+| `small`, 2010 | about 230 | | | | No result: the simulator's supervisor injected nothing for 4.5 minutes, for an unknown reason. |
+| `lab`, 901 | about 120 | 7 | 0 | | It was stopped during its audit. The dumps' states are from `get dumps`. |
+| `lab`, 904 | about 230 | | | | No result: the controllers were starved. |
+
+Three more were cancelled to free the machine.
+
+- In seed 2002, both replicas' servers failed three times. Replacements were placed after 1.1 to 2.2 s, and then needed 5.3 to 7.4 s at niceness 10.
+  The fourth burst extended one of those dumps. In seed 2009, the replacements of 9 s earlier had not caught up, and one lost power again.
+- In seed 2011, that archiver's disk had been corrupted 8 s before the last fault. The wait for repairs looks only for missing copies,
+  so the damage may merely not have been found yet. That was not shown.
+
 ## `rack-loss` with the trigger
 
 Commit 31c2434, with the change for `equivalent_ids`. Nine trials each, alternating in threes with the same seeds, alone on 32 cores.
