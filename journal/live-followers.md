@@ -128,7 +128,7 @@ Three more were cancelled to free the machine.
 - In seed 2002, both replicas' servers failed three times. Replacements were placed after 1.1 to 2.2 s, and then needed 5.3 to 7.4 s at niceness 10.
   The fourth burst extended one of those dumps. In seed 2009, the replacements of 9 s earlier had not caught up, and one lost power again.
 - In seed 2011, that archiver's disk had been corrupted 8 s before the last fault. The wait for repairs looks only for missing copies,
-  so the damage may merely not have been found yet. That was not shown.
+  and the scrub logged this one as damaged only in the last seconds of the trial. Its repair was not observed.
 
 ## `rack-loss` with the trigger
 
