@@ -1,6 +1,6 @@
 # Several cells on real clusters
 
-All figures are from a shared machine with 32 cores, at a load average of 100 to 300.
+All figures are from a shared machine with 32 cores, at a load average of 100 to 300 unless stated.
 
 ## A cheap cluster with two cells
 
@@ -29,11 +29,17 @@ whole backlog once per key. `map_keys` now queues all keys at once, and a unit t
 one key at a time, because their key counts have no bound.
 
 The real cluster showed **no gain**. In three alternating trials, the slowest `get slots` took 6.2 to 6.4 s, client retries included,
-with and without the change. The controller got 27 to 48% of a core, and spent it on reports, leases and assignments. A quiet machine
-has not been tried.
+with and without the change. The controller got 27 to 48% of a core, and spent it on reports, leases and assignments. At a load of 35 and with the
+change, the slowest took 1.9 and 1.2 s in two trials, and none failed. The old code was not run at that load.
+
+Also at that load, one trial of `runctl bench row-loss --profile two-cells --set dump.duration_s=6` lost nothing and moved no healthy
+slot. Its peak unsaved age was 0.35 s, `promotion_s` 4.1 and `settle_s` 3.9.
 
 ## Chaos
 
 `runctl bench chaos --profile two-cells --faults 100` with seeds 102 and 103 lost nothing, moved no healthy slot and passed the audit.
 The peak unsaved ages were 3.8 and 7.0 s. **Both trials failed the memory check:** etcd grew by 98 to 104 MiB, to 207 to 226 MiB, and
 the limit is 64 MiB. Its database had 10 MB early in the second trial. The cause is not known ([etcd's memory](etcd-memory.md)).
+
+100 faults on `small` with two cells (seed 105) passed every check, with a peak unsaved age of 2.2 s. Seeds 101 and 104 on `two-cells`
+were stopped for lack of time, and have no verdict.
