@@ -29,6 +29,12 @@ The split of the controller had only passed the demo. The simulation assumed one
 
 A wrong guess: that a cell's settlement of a shorter dump could close the extended one. Records are closed only in their stored form.
 
+## Seeds
+
+The target of 200,000 seeds is missed. On commit c9ca3b4, 1,142 scenarios ran and passed, seed 360997 among them, and 488 had
+several cells. Of every 11, three used a mixture and one ended with a rollback of the store. Another 1,518 passed on three earlier
+commits. Six processes at idle priority ran them on an overloaded machine.
+
 ## Replaced tests
 
 | Test | Change |
