@@ -9,7 +9,6 @@ from runctl.etcd.keys import LOANS, SLOTS
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import PlacementSpec
-from runctl.model.timing import MAX_EVICTION_TIMEOUT_S
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import CheckDrain, DrainState, GetDrainStatus
 from runctl.protocol.queries import GetHealth, GetServers, GetSlots, MoveSlots
@@ -29,8 +28,8 @@ from tests.simulation.lending import (
 from tests.simulation.scenario import play_scenario, run_seed, wait_until_capturing
 from tests.simulation.store import STORE_HOST
 
-# A loan is requested when a server counts as down, so saving resumes before that server is evicted.
-MAX_RESUME_AGE_S = MAX_EVICTION_TIMEOUT_S
+# The failure timeout, the loan, and an auxiliary lease on the borrowed server. It is less than the eviction timeout.
+MAX_RESUME_AGE_S = 2.0
 
 
 def list_controller_names(cluster, cell):

@@ -48,9 +48,13 @@ def use_separately_cabled_cells(spec):
     return replace(spec, servers=tuple(servers), slots=tuple(slots))
 
 
-def use_one_partition_per_cell(spec):
+def select_cabling(fault):
+    return use_separately_cabled_cells if fault is cut_controllers_from_servers else use_two_cells
+
+
+def use_one_partition_per_cell(fault, spec):
     partitions = PartitionSpec(PARTITION, ("module",)), PartitionSpec(FAULTY_PARTITION, ("module1",))
-    return replace(use_separately_cabled_cells(spec), partitions=partitions)
+    return replace(select_cabling(fault)(spec), partitions=partitions)
 
 
 def kill_controllers(cluster):
@@ -93,16 +97,17 @@ def test_health_is_degraded_within_3_s_and_under_any_run_controller(fault, is_ru
     async def play_script(cluster, operator):
         if is_running:
             await operator.start_run()
-        assert (await sample_health(cluster, operator, 2))[-1].health == "healthy"
+        assert list_health_changes(await sample_health(cluster, operator, 2)) == ["healthy"]
         for _ in fault(cluster):
             assert list_health_changes(await sample_health(cluster, operator, 5), after_s=3) == ["degraded"]
             restart_active_controllers(cluster, [None])
             assert list_health_changes(await sample_health(cluster, operator, 5)) == ["degraded"]
-            if is_running:
+            # A controller that is cut off from its servers still knows that an idle cell has no unsaved ticks.
+            if is_running or fault is not cut_controllers_from_servers:
                 assert (await operator.controller.call(GetHealth())).min_ring_headroom_s is None
         assert (await sample_health(cluster, operator, 8))[-1].health == "healthy"
 
-    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
+    run_health_script(play_script, edit_spec=select_cabling(fault))
 
 
 @all_faults
@@ -124,7 +129,7 @@ def test_alarm_of_the_cell_stays_raised_and_another_cell_can_raise_one(fault):
             cluster.end_frontend_fault(period)
         await wait_until(lambda: all(alarm.cleared_time for alarm in read_alarms(cluster).values()), 25)
 
-    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
+    run_health_script(play_script, edit_spec=select_cabling(fault))
 
 
 @all_faults
@@ -146,7 +151,7 @@ def test_outage_is_unknown_in_the_live_time(fault, monkeypatch):
         assert collect_states(start_tick, end_tick) <= {LiveState.UNKNOWN}
         assert collect_states(end_tick + to_ticks(6), MAX_TICK) == {LiveState.LIVE}
 
-    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
+    run_health_script(play_script, edit_spec=select_cabling(fault))
 
 
 @all_faults
@@ -161,7 +166,7 @@ def test_partition_in_another_cell_starts_and_stops_without_delay(fault):
                     assert await start_checked_run(cluster, operator, PARTITION)
                 await asyncio.sleep(0.5)
 
-    run_script(play_script, max_age_s=MAX_FAILOVER_AGE_S, edit_spec=use_one_partition_per_cell)
+    run_script(play_script, max_age_s=MAX_FAILOVER_AGE_S, edit_spec=partial(use_one_partition_per_cell, fault))
 
 
 @pytest.mark.parametrize("fault", [kill_controllers, pause_controllers])
@@ -176,7 +181,7 @@ def test_run_and_dump_of_the_cell_lose_nothing_and_settle_only_when_a_controller
             assert (run.state, run.is_settled) == (RunState.STOPPED, False)
             assert (dump.is_closed, dump.is_settled) == (True, False)
 
-    run_script(play_script, max_age_s=MAX_FAILOVER_AGE_S, edit_spec=use_separately_cabled_cells)
+    run_script(play_script, max_age_s=MAX_FAILOVER_AGE_S, edit_spec=select_cabling(fault))
 
 
 @pytest.mark.parametrize("is_store_rolled_back", [False, True])
@@ -222,4 +227,4 @@ def test_summary_of_a_deposed_controller_shows_no_health_and_settles_no_run(is_s
         return summaries[name]
 
     monkeypatch.setattr(CellController, "_get_summary", get_or_repeat_summary)
-    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
+    run_health_script(play_script, edit_spec=use_two_cells)

@@ -132,9 +132,7 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
         await scenario.wait_until_capturing(cluster, operator)
     # Capture resumes before the logs are rebuilt.
     await asyncio.sleep(0.5)
-    # Without `is_saved`, a reader only has to ask the cells.
-    [restored_run] = cluster.read_table(RUNS).values()
-    assert restored_run == replace(run, is_saved=restored_run.is_saved, is_settled=True)
+    assert list(cluster.read_table(RUNS).values()) == [replace(run, is_settled=True)]
 
 
 @pytest.mark.parametrize("seed", range(6))
