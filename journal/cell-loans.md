@@ -71,7 +71,7 @@ capacity. The test of a commit in flight fails if the lender does not stop using
 
 `test_cell_outage.py` cut a cell's controllers from that cell's servers only, and expected the outage to last. No controller can tell
 that cut from a power loss of those servers, after which P5 requires the slots to resume in the other cell, and they now do. The file's
-cells are therefore cabled separately, with the same faults, timing and assertions. `test_cell_loans.py` has the cut with shared cabling.
+cells are therefore cabled separately for that cut, with the same faults, timing and assertions. `test_cell_loans.py` has the cut with shared cabling.
 
 The changed order of events there exposed an unrelated bug. A controller that woke from a 13 s pause still had the schedule from before
 a stop, and recorded 0.25 s after the run's end as `ring_overrun`. It now closes no expired hole while one of

@@ -45,4 +45,4 @@ commits. Six processes at idle priority ran them on an overloaded machine.
 | `test_term_memory.py` | It follows the term's `BatchCommitter`, which both kinds have and to which the slot table refers. |
 | Three fixtures that hid the agents from health | Removed, because simulated agents now send heartbeats. |
 | `cut_power` | It kills every daemon of the server. |
-| `test_finished_stop_survives_a_blackout_with_a_rollback` | The agents lose power too, because they now remember the run state. The new field `is_saved` is not compared; all earlier fields are. |
+| `test_finished_stop_survives_a_blackout_with_a_rollback` | The agents lose power too, because they now remember the run state. See [the review](replaced-tests.md#an-eighth-review). |

@@ -241,7 +241,7 @@ This is a model's review too. It wrote none of what it judged, and nobody has re
 
 ## Repair without a delay
 
-Not reviewed yet. [The reason](second-failure.md) is that a missing copy no longer lasts 5 s.
+The eighth review judges these. [The reason](second-failure.md) is that a missing copy no longer lasts 5 s.
 
 | Test | Change |
 |---|---|
@@ -291,3 +291,49 @@ A live owner is replaced when another writer has done its work for 3 s, and that
 its fault. On virtual time, with no CPU cost, the move came after 4.08 to 4.19 s without a front-end (seven seeds), and after 3.83 to 3.99 s without storage (six).
 So a limit of 4 s needs less evidence than the design requires. Counting the second before the report was rejected: writers recover from a shared
 outage at different times, and a lead of 2 s would then move a healthy slot.
+
+## An eighth review
+
+This is an independent review by a model that wrote none of what it judges. It read every modified or deleted test, and the changes to
+the audit, chaos and the benchmarks, from commit fa5aa5b to 510cb79, and the later edits of tests that were added in that range. It ran
+simulation tests only. Nobody has reviewed its restorations.
+
+### Weaker
+
+| Change | Verdict |
+|---|---|
+| `test_cell_loans.py`: an age limit of 3 s instead of 2 s (593d99d, not recorded) | **Restored.** 2 s passes with three values of `SEED_OFFSET`. |
+| `test_cell_outage.py`: only the last sample before the fault had to be `healthy`, and an idle cell's headroom was not checked (not recorded) | **Restored,** except for the headroom of an idle cell whose controller still answers. |
+| `test_cell_outage.py`: separate cabling | Right for the cut, whose shared case is in `test_cell_loans.py`. **Shared cabling is restored** for kills, pauses and the deposed controller. |
+| The blackout after a stop (5c41146) | It was changed after a failure. **The comparison of the whole record is restored.** With surviving agents, the old test failed on 9 of 18 seeds, because `settle_record` left `is_saved` false. The only reader of that field also accepts `is_settled`. Setting it there makes both forms pass on the test's six seeds. |
+| The loss of the controllers' rack in `tests/lab` | It was not ported, so it failed only the run controller's rack, wherever the cells' controllers were. It needs `colocate_active_controllers`. |
+| `controller_changes` in `bench noise` | It counts only the run controller's terms. `test_grey_failures.py` compares the cells' servers, because status has no term of a cell. |
+| Chaos: outages of one group of controllers | Wider but thinner. With one cell, 9 of 21 control outages stop all controllers or etcd, where 9 of 13 did. |
+| The promise check's earlier alert | The old step was wrong from 3.5 s after the first alert, but the new one is lighter from 1.5 s. From 3 s it requests no earlier tick, and the report does not say so. |
+| `tests/cluster/cells` on `small` (9085350) | 24 slots instead of 752, to fit 2 cores, with the same assertions. The larger cluster had exposed a starved query, which now has only a unit test. |
+
+### Accepted
+
+| Change | Verdict |
+|---|---|
+| The other tests of "the active controller" | As strict. They hit both kinds, or the kind that has the tested state. |
+| Repair without a delay: the two scripts and `test_declare_lost.py` | Stricter. The cut links remove a second source of the data, and the gaps must be exact. |
+| Three replicas in `test_repair.py` | The script asserts the condition and its health. No real cluster now has to show `storage_copy_missing`. |
+| `test_cell_rollback.py`: `degraded` only from 3 s (981d645, not recorded) | That is the promised bound. The first form fails on one `healthy` reply at 1.26 s. |
+| The mutation `health_ignores_outcomes` | The random faults still catch it, in 3 of 400 seeds, and in 6 on fa5aa5b. Both are below the file's threshold for a script. |
+| `frontend_down` and its witnesses | Stricter. The oracle and the audit have a new check, each with a test that makes it fail. |
+| `test_throttling.py`, `size_factor`, `separate_controllers` | Deleted with their mechanisms. `test_queries.py` has the remaining properties. |
+| The work budgets, `test_term_memory.py`, the upgrades, chaos's last resource samples | The same limits, with the same or more assertions. |
+
+### Are the checks as strict as in commit 53c6a88?
+
+This also judges the seventh review's changes. The simulation tests in this table were run, and passed.
+
+| Check | Verdict |
+|---|---|
+| A rack that receives nothing | Yes: the age limit is 1.5 s. This file's claims from before the split were not all compared again. |
+| The fence in `test_races.py` | Yes: 2 s from the retirement or an exit, and an age of 2 s. |
+| `test_dump_balance.py` | Yes: each node's count. |
+| Followers' epochs | Yes: a read up to the final tick must equal the export, and any other difference needs a save that explains it. |
+| `wait_for_moves` | Yes, the eviction timeout plus 1 s, with one exception: a live owner that cannot capture has 1 s more. |
+| A discarded concurrent read | Yes: the mutation is caught, and only a logged fault at either end of the read excuses it. |
