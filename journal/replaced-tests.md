@@ -310,7 +310,7 @@ simulation tests only. Nobody has reviewed its restorations.
 | `controller_changes` in `bench noise` | It counts only the run controller's terms. `test_grey_failures.py` compares the cells' servers, because status has no term of a cell. |
 | Chaos: outages of one group of controllers | Wider but thinner. With one cell, 9 of 21 control outages stop all controllers or etcd, where 9 of 13 did. |
 | The promise check's earlier alert | The old step was wrong from 3.5 s after the first alert, but the new one is lighter from 1.5 s. From 3 s it requests no earlier tick, and the report does not say so. |
-| `tests/cluster/cells` on `small` (9085350) | 24 slots instead of 752, to fit 2 cores, with the same assertions. The larger cluster had exposed a starved query, which now has only a unit test. |
+| `tests/cluster/cells` on `small` (9085350) | 24 slots instead of 752, to fit 2 cores, with the same assertions. Two of them had [failed on an overloaded machine](real-cells.md) before that. The larger cluster had exposed a starved query, which now has only a unit test. |
 
 ### Accepted
 
