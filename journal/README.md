@@ -14,6 +14,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 | [log-bookkeeping](log-bookkeeping.md) | Bounded commits, pages of extents, and one work queue. | Holds |
 | [rebuilding-extent-logs](rebuilding-extent-logs.md) | One retired lease rebuilds the logs after a rollback or a migration. | Holds |
 | [second-failure](second-failure.md) | Repair starts as soon as a node counts as down. | Holds |
+| [endangered-slots](endangered-slots.md) | Slots that nobody saves go before all other lease changes. | Holds |
 | [failover-measurements](failover-measurements.md) | Failover with standbys, beside release 0.1.0 and Ray. | Record |
 | [log-design](log-design.md) | Chains of sealed segments, with spools. | Superseded by [save-first](save-first.md). Daemons still send their own heartbeats. |
 | [backfill](backfill.md) | A third log for a look-back that the raw log had passed. | Superseded by [save-first](save-first.md). A late look-back is now one more extent. |
@@ -66,6 +67,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 | [alarm-causes](alarm-causes.md) | One fault raises one alarm. | Holds |
 | [supernova-live-time](supernova-live-time.md) | The share of time in which a burst would have been dumped. | Holds |
 | [cluster-clock](cluster-clock.md) | No single front-end or wall clock is trusted. | Holds |
+| [frontend-down-evidence](frontend-down-evidence.md) | A front-end's silence counts as `frontend_down` only if other servers confirm it. | Holds |
 | [status-snapshot](status-snapshot.md) | Polling clients share one read of etcd and one health report. | Holds |
 | [shift-console](shift-console.md) | The console polls the ordinary API, and has no build step. | Holds |
 
@@ -89,7 +91,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 | [repair-throughput](repair-throughput.md) | Repair in batches, on all idle disks. | Holds |
 | [hardware-and-capacity](hardware-and-capacity.md) | A process per disk, the data network, cabling and measured capacity. | Holds |
 | [storage-log-format](storage-log-format.md) | One log for all slots, which survives damage. | Holds in part. [save-first](save-first.md) replaces its segments and stored fences. |
-| [storage-write-path](storage-write-path.md) | The system calls and group commits of a storage node. | Holds in part. Fences need no commit since [save-first](save-first.md), and small commits now have a minimum interval. |
+| [storage-write-path](storage-write-path.md) | The system calls and group commits of a storage node. | Holds in part. Fences need no commit since [save-first](save-first.md), and small commits have a minimum interval since [data-path-cpu](data-path-cpu.md). |
 | [storage-capacity](storage-capacity.md) | Every byte counts toward a disk's capacity. | Holds in part. Since [save-first](save-first.md), nodes store no gaps or fences. |
 | [throughput](throughput.md) | The first speed-ups of capture, export and archiving. | Holds in part. [data-path](data-path.md) and [archive-throughput](archive-throughput.md) have the later designs. |
 
