@@ -1,6 +1,7 @@
 """The real daemons on a store that goes back in time after seeded faults and commands."""
 
 import asyncio
+from functools import partial
 from unittest.mock import patch
 
 import msgspec
@@ -99,7 +100,7 @@ def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     )
 
 
-async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
+async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated, *, are_agents_killed):
     """Power fails at the moment that `run stop` would return. Only the active controller's disk is quick enough."""
     operator, files = Operator(cluster), {}
 
@@ -123,8 +124,10 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
         await operator.stop_run()
         while (run := cluster.read_table(RUNS)[RUNS.build_key(1)]).state is not RunState.STOPPED:
             await asyncio.sleep(0.001)
+        # A simulated agent has no disk, so one that survives stands for a real one that has cached the run state.
+        kill_node = cluster.kill_server if are_agents_killed else cluster.kill_node
         for name in cluster.nodes:
-            cluster.kill_server(name)
+            kill_node(name)
     roll_back_store(cluster, oracle, snapshot)
     with patch("tests.simulation.virtual_cluster.create_controller", restore_controller):
         for name in cluster.nodes:
@@ -136,8 +139,10 @@ async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_finished_stop_survives_a_blackout_with_a_rollback(seed, monkeypatch):
-    monkeypatch.setattr(scenario, "play_scenario", play_blackout_after_stop)
+@pytest.mark.parametrize("are_agents_killed", [False, True])
+def test_finished_stop_survives_a_blackout_with_a_rollback(are_agents_killed, seed, monkeypatch):
+    play_scenario = partial(play_blackout_after_stop, are_agents_killed=are_agents_killed)
+    monkeypatch.setattr(scenario, "play_scenario", play_scenario)
     result = scenario.run_seed(seed, is_tolerated=True)
     assert not result.failure, result.failure
 

@@ -39,4 +39,4 @@ def settle_record(record: RecordT, end_tick: Tick) -> RecordT:
     if record.stop_tick == MAX_TICK:
         record = replace(record, stop_tick=max(record.start_tick, end_tick), end_reason=LOST_END_REASON)
     pauses = tuple(clip_ranges(record.pauses, record.start_tick, record.stop_tick))
-    return replace(record, state=RunState.STOPPED, pauses=pauses, deferred_action=None, is_settled=True)
+    return replace(record, state=RunState.STOPPED, pauses=pauses, deferred_action=None, is_saved=True, is_settled=True)
