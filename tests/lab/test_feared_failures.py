@@ -11,6 +11,7 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.faults import select_servers
+from tests.support.controllers import colocate_active_controllers, wait_for_active_controllers
 from tests.support.progress import get_present_tick
 from tests.support.promises import check_cluster_headroom, count_moves
 from tests.support.waiting import wait_until
@@ -113,11 +114,10 @@ def test_paused_owner_and_isolated_owner_are_rejected_by_storage_and_stand_down(
 
 
 def test_alert_stop_and_loss_of_the_controllers_rack_during_a_transition(lab):
-    client = lab.client
+    client, rack = lab.client, colocate_active_controllers(lab).rack
     client.configure_partition()
     assert len(client.list_processes()) >= 400
     slots = get_slots(lab)
-    rack = lab.spec.servers_by_name[client.get_status().active_controller].rack
     # One paused follower keeps the transition unfinished until all three events have happened.
     follower = next(item for item in lab.list_processes() if item.kind == "declared" and item.rack != rack)
     lab.inject_fault("pause", f"process/{follower.name}")
@@ -127,7 +127,7 @@ def test_alert_stop_and_loss_of_the_controllers_rack_during_a_transition(lab):
     lab.inject_fault("power-loss", f"rack/{rack}")
     lab.restore(f"process/{follower.name}")
     check_capture(lab, slots, select_slots(slots, select_servers(lab.spec, f"rack/{rack}")))
-    assert lab.spec.servers_by_name[client.get_status().active_controller].rack != rack
+    assert rack not in {node.server.rack for node in wait_for_active_controllers(lab)}
 
 
 def test_rack_lost_in_the_same_second_as_the_alert_costs_none_of_the_lookback(start_cluster):
