@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
-from runctl.controller.processes.trigger_readiness import TriggerReadiness
+from runctl.controller.run.processes.trigger_readiness import TriggerReadiness
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.health import compute_health
 from runctl.model.live_time import ReadinessSummary

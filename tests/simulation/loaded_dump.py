@@ -15,7 +15,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from runctl.controller.capacity_monitor import CapacityMonitor
+from runctl.controller.cell.capacity_monitor import CapacityMonitor
 from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, parse_log_key
 from runctl.model.chunks import INDEX_ENTRY
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from runctl.controller.periodic_records import COMMIT_INTERVAL_S
+from runctl.controller.run.periodic_records import COMMIT_INTERVAL_S
 from runctl.controller.run.trends import SAMPLE_INTERVAL_S
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK

@@ -9,7 +9,7 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.slots.assignments import AssignmentPublisher
+from runctl.controller.cell.slots.assignments import AssignmentPublisher
 from runctl.log.reader import LogReader
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import GetLogLayouts

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from runctl.controller.slots.eviction import CRASH_WINDOW_S
+from runctl.controller.cell.slots.eviction import CRASH_WINDOW_S
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots

@@ -7,8 +7,8 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from runctl.archive.source import DataSource
+from runctl.controller.cell.slots.fences import FenceSender
 from runctl.controller.publisher import DesiredStatePublisher
-from runctl.controller.slots.fences import FenceSender
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.client import READ_TIMEOUT_S, FrontendClient
 from runctl.frontend.witnesses import FrontendWitnesses

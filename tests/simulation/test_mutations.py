@@ -7,11 +7,11 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.alerts import AlertRecorder
-from runctl.controller.archive.finality import FinalityGate
-from runctl.controller.slots import grants
-from runctl.controller.slots.settlement import CommitTracker
-from runctl.controller.slots.table import SlotTable
+from runctl.controller.cell.archive_finality import FinalityGate
+from runctl.controller.cell.slots import grants
+from runctl.controller.cell.slots.settlement import CommitTracker
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.run.alerts import AlertRecorder
 from runctl.log import commit, fencing
 from runctl.log.writer import LogWriter
 from runctl.model.outcomes import OutcomeTracker

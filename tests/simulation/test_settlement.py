@@ -5,8 +5,8 @@ from unittest.mock import patch
 
 import pytest
 
+from runctl.controller.cell.slots.logs import LogReconciler
 from runctl.controller.publisher import DesiredStatePublisher
-from runctl.controller.slots.logs import LogReconciler
 from runctl.model.control import RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind, Stream

@@ -347,7 +347,7 @@ def test_more_extents_change_than_one_transaction_holds(change_extents, monkeypa
         extent = remove_duplicated_tail(cluster, extent)
         await asyncio.sleep(cluster.spec.ring_depth_s)
         monkeypatch.setattr("runctl.etcd.store.MAX_OPERATION_COUNT", MAX_OPERATION_COUNT // LIMIT_DIVISOR)
-        for module in ("runctl.log.commit", "runctl.controller.storage.inventory"):
+        for module in ("runctl.log.commit", "runctl.controller.cell.storage.inventory"):
             monkeypatch.setattr(f"{module}.MAX_CHANGE_COUNT", MAX_CHANGE_COUNT // LIMIT_DIVISOR)
         await change_extents(cluster, extent)
 

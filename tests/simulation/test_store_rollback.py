@@ -8,9 +8,9 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from runctl.controller.cell.slots.fences import FenceSender
 from runctl.controller.daemon import create_controller
-from runctl.controller.slots.fences import FenceSender
-from runctl.controller.store.rollback_detector import ObservedState
+from runctl.controller.rollback_detector import ObservedState
 from runctl.etcd.keys import CELL_RECOVERIES, EXTENTS, LOSSES, RECOVERY, SLOTS
 from runctl.etcd.store import MAX_OPERATION_COUNT, Snapshot, Transaction
 from runctl.model.control import RunState

@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
-from runctl.controller.slots.fences import FenceSender
+from runctl.controller.cell.slots.fences import FenceSender
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import GetHealth
 from tests.simulation import faults

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 import pytest
 
-from runctl.controller.slots.fences import FenceSender
+from runctl.controller.cell.slots.fences import FenceSender
 from runctl.etcd.keys import EVENTS, LOSSES
 from runctl.etcd.shift_tables import SAMPLES
 from runctl.model.identifiers import NodeKind

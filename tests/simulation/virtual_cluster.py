@@ -12,7 +12,7 @@ from crc32c import crc32c
 from msgspec.structs import replace
 
 from runctl.controller.daemon import create_controller
-from runctl.controller.store.rollback_detector import ObservedState
+from runctl.controller.rollback_detector import ObservedState
 from runctl.etcd.keys import CELL_TERMS, SLOTS, SPEC, TERM
 from runctl.etcd.store import Transaction
 from runctl.model.cells import CellSpec

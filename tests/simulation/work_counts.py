@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from unittest.mock import patch
 
-from runctl.controller.slots import logs
+from runctl.controller.cell.slots import logs
 from runctl.etcd.keys import EXTENTS, SLOTS
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator

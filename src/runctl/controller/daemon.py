@@ -4,8 +4,8 @@ import asyncio
 import gc
 
 from runctl.controller.cell.process import CellController
+from runctl.controller.rollback_detector import STATE_FILE, ObservedState, load_observed_state
 from runctl.controller.run.process import RunController
-from runctl.controller.store.rollback_detector import STATE_FILE, ObservedState, load_observed_state
 from runctl.etcd.client import open_store
 from runctl.etcd.store import Store
 from runctl.node.context import NodeContext

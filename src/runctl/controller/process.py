@@ -8,9 +8,9 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat, has_healthy_successor
+from runctl.controller.rollback_detector import RollbackDetector
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.starvation import StarvationDetector
-from runctl.controller.store.rollback_detector import RollbackDetector
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import get_term_entry
 from runctl.etcd.keys import DIRECTIVES, SHARED_KEYS, SPEC, TERM, TermRecord, find_key_slot

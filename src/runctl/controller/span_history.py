@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 
-from runctl.controller.archive.planning import Span, build_spans
+from runctl.controller.archive_planning import Span, build_spans
 from runctl.etcd.keys import Table, ValueT
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Entry, Store

@@ -10,8 +10,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from runctl.api_server import outage_alarm
-from runctl.controller import history_retention
-from runctl.controller.run import alarms
+from runctl.controller.run import alarms, history_retention
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror

@@ -6,14 +6,14 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.archive.archivers import ArchiverPool, ArchiverView
-from runctl.controller.archive.catalogue import Catalogue
-from runctl.controller.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
-from runctl.controller.archive.health import ArchiveHealth
-from runctl.controller.archive.lookup import FileLookup
-from runctl.controller.archive.losses import ArchiveLossRecorder
-from runctl.controller.archive.requests import ReleaseService
-from runctl.controller.archive.tasks import TaskAssigner
+from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
+from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.copies import ABSENCE_TOLERANCE_S, CopyReconciler
+from runctl.controller.run.archive.health import ArchiveHealth
+from runctl.controller.run.archive.lookup import FileLookup
+from runctl.controller.run.archive.losses import ArchiveLossRecorder
+from runctl.controller.run.archive.requests import ReleaseService
+from runctl.controller.run.archive.tasks import TaskAssigner
 from runctl.controller.servers.membership import Membership
 from runctl.controller.span_history import SpanHistory
 from runctl.controller.term_store import TermStore

@@ -1,5 +1,5 @@
-from runctl.controller.archive.finality import FinalityGate
-from runctl.controller.archive.planning import FileKey, PlannedFile
+from runctl.controller.archive_planning import FileKey, PlannedFile
+from runctl.controller.cell.archive_finality import FinalityGate
 from runctl.model.archive import FileRange
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK

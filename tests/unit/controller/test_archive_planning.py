@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.archive.planning import FilePlanner, LogBacklog, Span
+from runctl.controller.archive_planning import FilePlanner, LogBacklog, Span
 from runctl.model.archive import FileRange, iterate_log_ranges
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK, TICKS_PER_SECOND, clip_ranges, subtract_ranges

@@ -3,8 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.slots.eviction import CRASH_WINDOW_S, MAX_RETIREMENT_DELAY_S, Cause, SlotHistory, WriterStatus
-from runctl.controller.slots.grants import ACTIVE_ROLES
+from runctl.controller.cell.slots.eviction import (
+    CRASH_WINDOW_S,
+    MAX_RETIREMENT_DELAY_S,
+    Cause,
+    SlotHistory,
+    WriterStatus,
+)
+from runctl.controller.cell.slots.grants import ACTIVE_ROLES
 from runctl.model.leases import SlotRecord, WriterRole
 from tests.support.leases import SLOT, build_lease
 

@@ -1,6 +1,6 @@
 """The lowest ring headroom of a failover."""
 
-from runctl.controller.failovers import Failover
+from runctl.controller.cell.failovers import Failover
 from runctl.protocol.leases import CaptureState, SlotProgress
 
 

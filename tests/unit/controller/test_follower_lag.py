@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 from runctl.config import load_config
 from runctl.controller.cell.follower_backlogs import FollowerBacklogs
-from runctl.controller.processes import followers
+from runctl.controller.run.processes import followers
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.model.extents import Extent
 from runctl.model.followers import Checkpoint

@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.slots.grants import assign_writers, retire_leases
+from runctl.controller.cell.slots.grants import assign_writers, retire_leases
 from runctl.model.leases import SlotRecord, WriterRole
 from tests.support.leases import SLOT, build_replicas
 

@@ -2,7 +2,7 @@ from itertools import permutations
 
 import pytest
 
-from runctl.controller.slots.log_index import LossIndex
+from runctl.controller.cell.slots.log_index import LossIndex
 from runctl.etcd.keys import LOSSES
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import Outcome

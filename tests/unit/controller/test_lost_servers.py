@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from runctl.controller.processes.lost_servers import list_lost_servers
+from runctl.controller.run.processes.lost_servers import list_lost_servers
 from runctl.controller.servers.membership import Membership
 from runctl.protocol.membership import Heartbeat
 from runctl.sim.profiles import build_profile

@@ -4,7 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.slots.nodesets import NodesetAllocator, NodesetSelector, StorageNode
+from runctl.controller.cell.slots.nodesets import NodesetAllocator, NodesetSelector
+from runctl.controller.servers.storage_nodes import StorageNode
 from runctl.model.identifiers import Address
 from runctl.protocol.storage import Priority
 from tests.support.leases import build_replicas

@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.processes.placement import ProcessSnapshot, plan_processes
+from runctl.controller.run.processes.placement import ProcessSnapshot, plan_processes
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import ClusterSpec, PlacementSpec, ProcessSpec, ServerSpec
 

@@ -3,8 +3,8 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.slots.nodesets import StorageNode
-from runctl.controller.storage.replication import Copy, NodeAnswer, Replication, StorageSnapshot
+from runctl.controller.cell.storage.replication import Copy, NodeAnswer, Replication, StorageSnapshot
+from runctl.controller.servers.storage_nodes import StorageNode
 from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Address
 from runctl.model.ticks import TickSet

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.controller.cell.recovery import build_history_schedule
+from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.run.witness import RunWitness
-from runctl.controller.store.rollback_detector import ObservedState
 from runctl.model.control import ControlRecord, Exclusion, RunRecord, RunSettings, RunState
 from runctl.model.identifiers import Address, Stream
 from runctl.model.run_state_cache import RunStateCache

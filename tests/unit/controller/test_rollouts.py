@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from runctl.controller.processes.rollouts import FollowerProgress, ReplicaObservation, RolloutTracker
+from runctl.controller.run.processes.rollouts import FollowerProgress, ReplicaObservation, RolloutTracker
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, RolloutRecord
 from runctl.model.spec import ProcessSpec

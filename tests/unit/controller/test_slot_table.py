@@ -3,7 +3,7 @@
 import asyncio
 
 from runctl.controller.batching import BatchCommitter
-from runctl.controller.slots.table import SlotTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.etcd.keys import EXTENTS, SHARED_KEYS, SLOTS, list_slot_key_ranges
 from runctl.etcd.mirror import KeySelection, Mirror
 from runctl.etcd.store import Outcome, Transaction

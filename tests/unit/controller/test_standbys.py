@@ -5,8 +5,8 @@ from unittest.mock import patch
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.slots.placement import Candidate, SlotLoad
-from runctl.controller.slots.standbys import CapacityLedger, SlotNodes
+from runctl.controller.cell.slots.placement import Candidate, SlotLoad
+from runctl.controller.cell.slots.standbys import CapacityLedger, SlotNodes
 
 
 def build_candidate(name, slots=(), slot_capacity=4, **options):

@@ -4,8 +4,8 @@ import asyncio
 from collections import defaultdict
 from types import SimpleNamespace
 
-from runctl.controller.storage.replication import StorageSnapshot
-from runctl.controller.storage.transfers import Route, TransferScheduler
+from runctl.controller.cell.storage.replication import StorageSnapshot
+from runctl.controller.cell.storage.transfers import Route, TransferScheduler
 from runctl.controller.work_queue import WorkQueue
 from runctl.model.blocks import LogRange
 from runctl.model.identifiers import Stream

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.config import load_config
-from runctl.controller.processes.trigger_readiness import TriggerReadiness
+from runctl.controller.run.processes.trigger_readiness import TriggerReadiness
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.model.followers import Checkpoint
 from runctl.model.identifiers import NodeKind, Stream

@@ -3,7 +3,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.slots.log_index import ExtentIndex
+from runctl.controller.cell.slots.log_index import ExtentIndex
 from runctl.etcd.keys import EXTENTS
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import Entry

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from runctl.controller.store.rollback_detector import load_observed_state
+from runctl.controller.rollback_detector import load_observed_state
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import SLOTS, Table

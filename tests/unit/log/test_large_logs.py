@@ -12,8 +12,8 @@ from runctl.archive.following import iterate_readable_ranges
 from runctl.archive.source import SavedLog
 from runctl.archive.verification import check_block
 from runctl.controller.batching import BatchCommitter
-from runctl.controller.slots.table import SlotTable
-from runctl.controller.storage.replication import NodeAnswer, StorageSnapshot
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.cell.storage.replication import NodeAnswer, StorageSnapshot
 from runctl.etcd.extent_pages import MAX_PAGE_EXTENT_COUNT
 from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror

@@ -12,11 +12,11 @@ import asyncio
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from runctl.controller.archive.finality import FinalityGate
-from runctl.controller.archive.planning import FilePlanner, LogBacklog, Span, collect_log_ranges
+from runctl.controller.archive_planning import FilePlanner, LogBacklog, Span, collect_log_ranges
+from runctl.controller.cell.archive_finality import FinalityGate
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.span_history import SpanHistory
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue

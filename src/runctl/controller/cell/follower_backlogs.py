@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.model.extents import list_extent_ranges
 from runctl.model.followers import Checkpoint, UnreadRanges
 from runctl.model.ticks import MIN_TICK, count_ticks, intersect_ranges, to_seconds

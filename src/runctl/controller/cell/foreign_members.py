@@ -14,8 +14,8 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from runctl.controller.cell.slots.capacity import compute_full_share
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.capacity import compute_full_share
 from runctl.etcd.extent_pages import ExtentPage
 from runctl.etcd.keys import CELL_RECOVERIES, EXTENTS, LOANS, SLOTS, SPEC, ValueT
 from runctl.etcd.mirror import Mirror

@@ -4,13 +4,12 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from runctl.controller.cell.loans import LoanReconciler
+from runctl.controller.cell.slots.capacity import CapacityTracker, list_owned_slots
+from runctl.controller.cell.slots.placement import place_slots
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import list_storage_nodes
-from runctl.controller.slots.capacity import CapacityTracker, list_owned_slots
-from runctl.controller.slots.placement import place_slots
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
-from runctl.controller.storage.replication import can_receive_copies
+from runctl.controller.servers.storage_nodes import can_receive_copies, list_storage_nodes
 from runctl.controller.term_store import TermStore
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId

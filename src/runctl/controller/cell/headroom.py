@@ -4,11 +4,11 @@ import asyncio
 import math
 from dataclasses import dataclass
 
-from runctl.controller.failovers import Failover
-from runctl.controller.lag import UNKNOWN_LAG, LagEstimator
+from runctl.controller.cell.failovers import Failover
+from runctl.controller.cell.lag import UNKNOWN_LAG, LagEstimator
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId

@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Collection, Iterator
 
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.health import describe_shortages
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.table import SlotTable
 from runctl.model.formatting import format_count
 from runctl.model.health import Condition, format_slots
 from runctl.model.identifiers import NodeKind, SlotId

@@ -14,13 +14,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.controller.cell.foreign_members import ForeignMembers
+from runctl.controller.cell.slots.eviction import DurationTracker
+from runctl.controller.cell.slots.leases import LeaseReconciler
+from runctl.controller.cell.slots.placement import Candidate, SlotLoad, place_slots
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import list_storage_nodes
-from runctl.controller.slots.eviction import DurationTracker
-from runctl.controller.slots.leases import LeaseReconciler
-from runctl.controller.slots.nodesets import StorageNode
-from runctl.controller.slots.placement import Candidate, SlotLoad, place_slots
-from runctl.controller.storage.replication import can_receive_copies
+from runctl.controller.servers.storage_nodes import StorageNode, can_receive_copies, list_storage_nodes
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import LOANS, SPEC
 from runctl.etcd.store import STORE_RETRY_INTERVAL_S, Outcome, Transaction

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from runctl.controller.slots.table import SlotTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.etcd.shift_tables import ALARMS

@@ -10,7 +10,7 @@ from runctl.controller.cell.term import CellTerm
 from runctl.controller.cell.witness import CellWitness
 from runctl.controller.election import WARM_UP_S
 from runctl.controller.process import Controller
-from runctl.controller.store.rollback_detector import ObservedState
+from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import find_key_slot, list_slot_key_ranges

@@ -4,11 +4,11 @@ import asyncio
 from dataclasses import dataclass
 from functools import partial
 
-from runctl.controller.lag import LagEstimator
+from runctl.controller.cell.lag import LagEstimator
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_unreachable_nodes
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.work_queue import WorkPriority
 from runctl.frontend.clock import DetectorClock
 from runctl.model.blocks import LogId, LogRange

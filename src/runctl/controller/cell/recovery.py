@@ -14,11 +14,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.cell.slots.log_facts import is_rebuilding
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.witness import CellWitness
+from runctl.controller.rollback_detector import MAX_RECORD_COUNT
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.log_facts import is_rebuilding
-from runctl.controller.slots.table import SlotTable
-from runctl.controller.store.rollback_detector import MAX_RECORD_COUNT
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import CELL_RECOVERIES, LOSSES, RECOVERY, Table, parse_log_key
 from runctl.etcd.store import (

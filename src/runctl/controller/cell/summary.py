@@ -9,16 +9,16 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.cell.dump_readiness import DumpReadiness
 from runctl.controller.cell.headroom import HeadroomRecorder
+from runctl.controller.cell.lag import LagEstimator
 from runctl.controller.cell.losses import LossReporter
-from runctl.controller.dump_readiness import DumpReadiness
-from runctl.controller.lag import LagEstimator
+from runctl.controller.cell.slots.log_facts import is_rebuilding
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.settlement import SettlementMonitor
+from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.schedule_lag import ScheduleLagMonitor
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.slots.log_facts import is_rebuilding
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.settlement import SettlementMonitor
-from runctl.controller.slots.table import SlotTable
 from runctl.controller.term import TermRouter
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, SPEC

@@ -3,39 +3,39 @@
 import asyncio
 from collections.abc import Callable
 
-from runctl.controller.capacity_monitor import CapacityMonitor
 from runctl.controller.cell.archive_planner import ArchivePlanner
+from runctl.controller.cell.capacity_monitor import CapacityMonitor
+from runctl.controller.cell.clock_health import ClockHealth
+from runctl.controller.cell.dump_readiness import DumpReadiness
 from runctl.controller.cell.follower_backlogs import FollowerBacklogs
 from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.hazards import CellDrainHazards
 from runctl.controller.cell.headroom import HeadroomRecorder
 from runctl.controller.cell.health import list_capacity_shortages
+from runctl.controller.cell.lag import LagEstimator
 from runctl.controller.cell.loans import LoanReconciler
+from runctl.controller.cell.observations import SlotObserver
 from runctl.controller.cell.queries import SlotQueries
 from runctl.controller.cell.recovery import CellRecovery
+from runctl.controller.cell.redundancy import RedundancyChecker
+from runctl.controller.cell.slot_health import SlotHealth
+from runctl.controller.cell.slots.assignments import AssignmentPublisher
+from runctl.controller.cell.slots.leases import LeaseReconciler
+from runctl.controller.cell.slots.logs import LogReconciler
+from runctl.controller.cell.slots.moves import MoveService
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.requests import RequestIndex
+from runctl.controller.cell.slots.settlement import SettlementMonitor
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.cell.slots.writers import WriterMonitor
+from runctl.controller.cell.storage.repair import RepairReconciler
+from runctl.controller.cell.storage.settings import build_storage_settings, send_data_link_peers
 from runctl.controller.cell.summary import SummaryBuilder
 from runctl.controller.cell.witness import CellWitness
-from runctl.controller.clock_health import ClockHealth
-from runctl.controller.dump_readiness import DumpReadiness
+from runctl.controller.disk_health import list_disk_conditions
 from runctl.controller.health import list_cluster_clock_conditions
-from runctl.controller.lag import LagEstimator
-from runctl.controller.observations import SlotObserver
 from runctl.controller.schedule_lag import ScheduleLagMonitor
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.redundancy import RedundancyChecker
-from runctl.controller.slot_health import SlotHealth
-from runctl.controller.slots.assignments import AssignmentPublisher
-from runctl.controller.slots.leases import LeaseReconciler
-from runctl.controller.slots.logs import LogReconciler
-from runctl.controller.slots.moves import MoveService
-from runctl.controller.slots.progress import ProgressTable
-from runctl.controller.slots.requests import RequestIndex
-from runctl.controller.slots.settlement import SettlementMonitor
-from runctl.controller.slots.table import SlotTable
-from runctl.controller.slots.writers import WriterMonitor
-from runctl.controller.storage.health import list_disk_conditions
-from runctl.controller.storage.repair import RepairReconciler
-from runctl.controller.storage.settings import build_storage_settings, send_data_link_peers
 from runctl.controller.term import ActiveTerm, Reconciler
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, SPEC

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from runctl.controller.store.rollback_detector import MAX_LOSS_COUNT, RollbackDetector
+from runctl.controller.rollback_detector import MAX_LOSS_COUNT, RollbackDetector
 from runctl.etcd.keys import LOSSES, SLOTS
 from runctl.etcd.migration import is_obsolete_key
 from runctl.model.control import ControlRecord

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from runctl.controller.periodic_records import RecordUpdate
+from runctl.controller.run.periodic_records import RecordUpdate
 from runctl.controller.servers.membership import Membership
 from runctl.frontend.clock import DetectorClock
 from runctl.model.live_time import LiveSegment, LiveState, ReadinessSummary

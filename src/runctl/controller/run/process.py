@@ -5,9 +5,9 @@ from collections.abc import Callable
 
 from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
 from runctl.controller.process import Controller
+from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.run.term import RunTerm
 from runctl.controller.run.witness import RunWitness
-from runctl.controller.store.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import RUN_CONTROLLER_KEYS

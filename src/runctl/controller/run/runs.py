@@ -7,8 +7,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from runctl.controller.alerts import AlertRecorder
-from runctl.controller.processes.transition_reports import ProcessFailure, TransitionReports
+from runctl.controller.run.alerts import AlertRecorder
+from runctl.controller.run.processes.transition_reports import ProcessFailure, TransitionReports
 from runctl.controller.run.record_closer import RecordCloser
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from runctl.controller.store.rollback_detector import MAX_RECORD_COUNT, ObservedState, RollbackDetector
+from runctl.controller.rollback_detector import MAX_RECORD_COUNT, ObservedState, RollbackDetector
 from runctl.etcd.keys import Table
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError

@@ -1,10 +1,50 @@
 """The state of the storage nodes, as placement and repair see it."""
 
+from collections.abc import Iterable
+
+from msgspec import Struct
+
 from runctl.controller.servers.membership import Membership
-from runctl.controller.slots.nodesets import StorageNode
 from runctl.model.directives import Directives
-from runctl.model.identifiers import NodeKind
+from runctl.model.extents import StorageReplica
+from runctl.model.identifiers import Address, Incarnation, NodeKind
 from runctl.protocol.storage import Priority
+
+
+class StorageNode(Struct, frozen=True, gc=False):
+    name: str
+    address: Address
+    rack: str
+    row: str | None
+    # None while the node is down or its disk has failed.
+    boot_id: Incarnation | None
+    min_priority: Priority = Priority.RUN
+    is_draining: bool = False
+    is_declared_lost: bool = False
+    # Its boot ID while it has been silent for less than the eviction timeout.
+    silent_boot_id: Incarnation | None = None
+    server: str | None = None
+
+    @property
+    def replica(self) -> StorageReplica:
+        assert self.boot_id is not None
+        return StorageReplica(self.name, self.boot_id, self.rack)
+
+
+def get_failure_domain(node: StorageNode, separates_rows: bool) -> tuple[str, str]:
+    return ("row", node.row) if node.row and separates_rows else ("rack", node.rack)
+
+
+def can_keep_copies(node: StorageNode) -> bool:
+    return node.boot_id is not None and not node.is_draining and not node.is_declared_lost
+
+
+def can_receive_copies(node: StorageNode) -> bool:
+    return can_keep_copies(node) and node.min_priority is Priority.RUN
+
+
+def count_writable_domains(nodes: Iterable[StorageNode], separates_rows: bool = False) -> int:
+    return len({get_failure_domain(node, separates_rows) for node in nodes if can_receive_copies(node)})
 
 
 def list_unreachable_nodes(membership: Membership) -> set[str]:

@@ -1,0 +1,221 @@
+"""Has one node at a time measure its rates, observes drills, and keeps the results in etcd."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import datetime
+
+from runctl.capacity.demand import compute_requirements
+from runctl.capacity.drills import DrillObserver, list_drill_margins
+from runctl.capacity.margins import (
+    SAMPLE_COUNT,
+    Requirements,
+    iterate_node_margins,
+    list_capacity_conditions,
+    list_shortfalls,
+    merge_margins,
+    rank_measurement,
+)
+from runctl.capacity.tables import DRILLS, RATES
+from runctl.controller.batching import BatchCommitter
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Member, Membership
+from runctl.etcd.store import Store, StoreUnavailableError, Transaction
+from runctl.model.capacity import DrillReport, RateSample, Resource, ResourceMargin
+from runctl.model.control import ControlRecord
+from runctl.model.health import Condition
+from runctl.model.identifiers import DumpNumber, NodeKind
+from runctl.model.spec import FIRST_CELL, ClusterSpec, select_spread_nodes
+from runctl.protocol.capacity import MeasureRates
+from runctl.protocol.leases import CaptureState
+from runctl.transport.errors import TransportError
+
+logger = logging.getLogger(__name__)
+
+# A node that a dump requires less of is not measured, unless it is the busiest.
+MIN_MEASURED_BYTES_PER_S = 1e6
+# Nodes are measured only while capture and repair are below this fraction of a dump's rate.
+MAX_CAPTURE_FRACTION = 0.25
+MEASUREMENT_TIMEOUT_S = 60.0
+# The pause after a measurement that failed or confirmed a shortfall.
+RETRY_INTERVAL_S = 10.0
+
+
+class CapacityMonitor:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        membership: Membership,
+        store: Store,
+        batches: BatchCommitter,
+        get_control: Callable[[], ControlRecord],
+        read_wall_clock: Callable[[], datetime],
+    ) -> None:
+        self._cell = membership.cell or FIRST_CELL
+        self._table = table
+        self._progress = progress
+        self._membership = membership
+        self._store = store
+        self._batches = batches
+        self._get_control = get_control
+        self._read_wall_clock = read_wall_clock
+        self._samples: dict[str, list[RateSample]] = {}
+        self._failed_nodes: set[str] = set()
+        self._saturated_bytes_per_s: float | None = None
+        self._requirements: Requirements = {}
+        # The spec that the requirements were computed for, or None if a lease has changed since.
+        self._assessed_spec: ClusterSpec | None = None
+        self._lease_change_time = self._retry_time = membership.clock.time
+        self.margins: list[ResourceMargin] = []
+        self.conditions: list[Condition] = []
+        table.lease_listeners.append(self._record_lease_change)
+
+    async def run(self) -> None:
+        while not await self._load_measurements():
+            await self._wait_for_reports()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._observe_drills())
+            while True:
+                if self._assessed_spec is not self._membership.spec:
+                    self._assessed_spec = self._membership.spec
+                    self._requirements = compute_requirements(self._assessed_spec, self._table.records.values())
+                    self._update_margins()
+                is_due = self._membership.clock.time >= self._retry_time
+                if is_due and (member := self._select_member()) and self._is_load_light():
+                    await self._measure_member(member)
+                await self._wait_for_reports()
+                # A failover has the controller's CPU and the nodes to itself.
+                while self._membership.clock.time - self._lease_change_time < self._membership.timing.failure_timeout_s:
+                    await self._wait_for_reports()
+
+    async def _wait_for_reports(self) -> None:
+        await asyncio.sleep(self._membership.timing.progress_interval_s)
+
+    def _record_lease_change(self, *_: object) -> None:
+        self._assessed_spec, self._lease_change_time = None, self._membership.clock.time
+
+    async def _load_measurements(self) -> bool:
+        if not any(slot.dump_bytes_per_s for slot in self._membership.spec.slots):
+            return False
+        with suppress(StoreUnavailableError):
+            rates = await self._store.get_range(RATES.prefix, RATES.prefix_end)
+            self._samples = {RATES.split_key(key)[0]: RATES.decode(value) for key, value, _ in rates.entries if value}
+            if drill := await self._read_latest_drill():
+                self._saturated_bytes_per_s = drill.saturated_bytes_per_s
+            return True
+        return False
+
+    async def _read_latest_drill(self) -> DrillReport | None:
+        cell_count = len(self._membership.spec.cells)
+        entries, _ = await self._store.get_range(DRILLS.prefix, DRILLS.prefix_end, limit=cell_count, descending=True)
+        for key, value, _ in entries:
+            _number, *cells = map(int, DRILLS.split_key(key))
+            if value and (cell_count == 1 or cells == [self._cell]):
+                return DRILLS.decode(value)
+        return None
+
+    def _update_margins(self) -> None:
+        spec = self._membership.spec
+        margins = list_drill_margins(spec, self._saturated_bytes_per_s)
+        for name, samples in self._samples.items():
+            if node := self._membership.home_spec.nodes_by_name.get(name):
+                margins += iterate_node_margins(node, samples, self._requirements)
+        self.margins = merge_margins(margins)
+        self.conditions = list_capacity_conditions(self.margins)
+
+    def _sum_capture_rates(self) -> float:
+        return sum(map(self._progress.get_rate, self._membership.spec.slots_by_id))
+
+    def _sum_stored_rates(self) -> float:
+        reports = (
+            member.storage_report for member in self._membership.list_members(NodeKind.STORAGE) if member.is_alive
+        )
+        return sum(report.write_bytes_per_s for report in reports if report) / self._membership.spec.replica_count
+
+    def _is_load_light(self) -> bool:
+        """A repair loads the disks without any capture. A measurement would delay it, and show them as too slow."""
+        dump_bytes_per_s = sum(slot.dump_bytes_per_s for slot in self._membership.spec.slots)
+        has_open_dump = any(not dump.is_closed for dump in self._get_control().dumps.values())
+        bytes_per_s = max(self._sum_capture_rates(), self._sum_stored_rates())
+        return not has_open_dump and bytes_per_s < MAX_CAPTURE_FRACTION * dump_bytes_per_s
+
+    def _select_member(self) -> Member | None:
+        members, now, ranks = self._membership.members, self._read_wall_clock().timestamp(), {}
+        rates = {
+            name: rate for (resource, name), (rate, _) in self._requirements.items() if resource is Resource.NETWORK
+        }
+        min_bytes_per_s = min(MIN_MEASURED_BYTES_PER_S, max(rates.values(), default=0.0))
+        for name, bytes_per_s in rates.items():
+            # Two cells that measured the same node would overwrite each other's samples.
+            is_own_node = name in self._membership.home_spec.nodes_by_name
+            if is_own_node and bytes_per_s >= min_bytes_per_s and members[name].is_reachable:
+                member, samples = members[name], self._samples.get(name, [])
+                rank = rank_measurement(member.node, member.incarnation, samples, self._requirements, now)
+                if rank and name not in self._failed_nodes:
+                    ranks[member] = rank
+        if not ranks:
+            self._failed_nodes.clear()
+        return min(ranks, key=ranks.__getitem__, default=None)
+
+    async def _measure_member(self, member: Member) -> None:
+        membership, spec, node, incarnation = self._membership, self._membership.spec, member.node, member.incarnation
+        assert incarnation is not None
+        others = [
+            other.node
+            for other in membership.list_members(NodeKind.STORAGE)
+            if other.is_serving_storage and other.node.server.rack != node.server.rack
+        ]
+        # Each measurement has other peers, so that a slow one is not attributed to this node.
+        peers = select_spread_nodes(others, f"{node.name} {membership.clock.time}", spec.replica_count)
+        required_bytes_per_s = self._requirements[Resource.NETWORK, node.name].bytes_per_s
+        request = MeasureRates(required_bytes_per_s, [peer.address for peer in peers])
+        try:
+            rates = await membership.call_member(node.name, request, MEASUREMENT_TIMEOUT_S)
+        except TransportError as error:
+            logger.warning("cannot measure node=%s: %s", node.name, error)
+            self._failed_nodes.add(node.name)
+            self._retry_time = membership.clock.time + RETRY_INTERVAL_S
+            return
+        sample = RateSample(self._read_wall_clock().timestamp(), incarnation, rates.bytes_per_s)
+        samples = self._samples[node.name] = [*self._samples.get(node.name, ()), sample][-SAMPLE_COUNT:]
+        self._batches.submit(Transaction({}, {RATES.build_key(node.name): RATES.encode(samples)}))
+        self._update_margins()
+        if list_shortfalls(iterate_node_margins(node, samples, self._requirements)):
+            self._retry_time = membership.clock.time + RETRY_INTERVAL_S
+
+    def _find_open_drill(self) -> DumpNumber | None:
+        dumps = self._get_control().dumps.values()
+        return next((dump.number for dump in dumps if dump.is_drill and not dump.is_closed), None)
+
+    async def _observe_drills(self) -> None:
+        while True:
+            number, observer = self._find_open_drill(), DrillObserver(self._membership.spec.ring_depth_s)
+            stored_report = None
+            while number is not None and number == self._find_open_drill():
+                if (report := self._build_drill_report(observer)) != stored_report:
+                    stored_report = report
+                    key = DRILLS.build_key(number, self._cell)
+                    await self._batches.submit(Transaction({}, {key: DRILLS.encode(report)}))
+                await self._wait_for_reports()
+            await self._wait_for_reports()
+
+    def _build_drill_report(self, observer: DrillObserver) -> DrillReport:
+        reports = self._progress.reports.values()
+        observer.add_observation(
+            self._membership.clock.time,
+            self._sum_capture_rates(),
+            [report.unsaved_age_s for report in reports],
+            [report.ring_headroom_s for report in reports],
+            has_fault=2 * sum(report.state is CaptureState.CAPTURING for report in reports) <= len(reports),
+        )
+        if (bytes_per_s := observer.compute_saturated_rate()) != self._saturated_bytes_per_s:
+            self._saturated_bytes_per_s = bytes_per_s
+            self._update_margins()
+        return DrillReport(
+            bottleneck=next(iter(self.margins), None),
+            min_ring_headroom_s=observer.min_ring_headroom_s,
+            saturated_bytes_per_s=bytes_per_s,
+        )

@@ -1,0 +1,172 @@
+"""Tells each readout process its leases, and which of its saved ticks it must save again.
+
+When every node of a copyset is down, the only other copy of its newest ticks is in the ring, for a few more seconds.
+The slot's leases need not change then, because its nodeset may have enough other nodes. So the failure of a storage
+node checks the slots that may have data on it.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from runctl.controller.cell.slots.capacity import compute_slot_capacity
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.model.directives import Directives
+from runctl.model.extents import Extent, list_extent_ranges
+from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.leases import Lease, SlotRecord, WriterRole
+from runctl.model.spec import SlotSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, subtract_ranges, to_ticks
+from runctl.protocol.leases import WORKING_STATES, AssignedSlot, Assignment, ReportProgress
+
+# A new final tick only lets a writer forget extents, so it is sent up to this many progress intervals later.
+REFRESH_INTERVAL_COUNT = 20
+
+
+class AssignmentPublisher:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        membership: Membership,
+        work: WorkQueue,
+        get_directives: Callable[[], Directives],
+    ) -> None:
+        self._table = table
+        self._progress = progress
+        self._membership = membership
+        self._get_directives = get_directives
+        self._work = work
+        # The storage nodes of each slot's extents and leases at its latest assignment, and the same by node.
+        self._nodes_by_slot: dict[SlotId, set[str]] = {}
+        self._slots_by_node: defaultdict[str, set[SlotId]] = defaultdict(set)
+        # For each slot of whose nodes `replica_count` are down: the ranges that `_check_slot` has announced.
+        self._unavailable_ranges: dict[SlotId, dict[Stream, list[TickRange]]] = {}
+        membership.change_listeners.append(self._handle_member_change)
+        table.record_listeners.append(self._mark_writers)
+        progress.listeners.append(self._check_report)
+
+    def mark_member(self, member: Member) -> None:
+        if member.node.kind is NodeKind.READOUT:
+            self._work.add_item(self._send_assignment, member.node.name, WorkPriority.LEASES)
+
+    def _send_assignment(self, node: str) -> None:
+        # A process without a connection is marked again when it registers. A silent one gets nothing until it returns,
+        # because the assignment would wait in its socket and be outdated by then.
+        member = self._membership.members.get(node)
+        if member is None or member.connection is None:
+            return
+        if member.is_alive:
+            member.connection.send(self._build_assignment(member))
+        else:
+            delay_s = self._membership.timing.progress_interval_s
+            self._work.add_delayed_item(self._send_assignment, node, WorkPriority.LEASES, delay_s)
+
+    def _mark_writers(self, old: SlotRecord, new: SlotRecord) -> None:
+        old_leases, new_leases = (
+            {lease.writer: lease for lease in record.list_valid_leases()} for record in (old, new)
+        )
+        delay_s = REFRESH_INTERVAL_COUNT * self._membership.timing.progress_interval_s
+        for writer in filter(None, new_leases | old_leases):
+            if old_leases == new_leases:
+                self._work.add_delayed_item(self._send_assignment, writer.node, WorkPriority.PERIODIC_COMMITS, delay_s)
+            elif writer not in old_leases and self._is_needed_at_once(new.slot, new_leases[writer]):
+                self._work.add_item(self._send_assignment, writer.node, WorkPriority.REPORTS)
+            else:
+                self._work.add_item(self._send_assignment, writer.node, WorkPriority.LEASES)
+
+    def _is_needed_at_once(self, slot: SlotId, lease: Lease) -> bool:
+        """Return whether ticks wait for the new `lease`, whose assignment must then overtake the routine ones."""
+        progress = self._progress.find_slot_progress(slot)
+        return lease.role is WriterRole.AUXILIARY or progress is None or progress.state not in WORKING_STATES
+
+    def _handle_member_change(self, member: Member) -> None:
+        if member.node.kind is NodeKind.STORAGE and not member.is_alive:
+            self._work.add_item(self._check_failed_node, member.node.name, WorkPriority.LEASES)
+
+    def _check_failed_node(self, node: str) -> None:
+        for slot in sorted(filter(self._may_lack_copyset, self._slots_by_node[node])):
+            self._unavailable_ranges[slot] = {}
+            self._work.add_item(self._check_slot, slot, WorkPriority.FENCES)
+
+    def _check_report(self, report: ReportProgress) -> None:
+        """A standby can report its dead owner's last extents after their nodes are known to be down."""
+        for progress in report.slots:
+            if progress.slot in self._unavailable_ranges:
+                self._work.add_item(self._check_slot, progress.slot, WorkPriority.FENCES)
+
+    def _check_slot(self, slot: SlotId) -> None:
+        """Send all the slot's writers an assignment if ticks have become unavailable since the previous check.
+
+        Other assignments do not count. One may have listed the ticks to the standby, which leaves them to the owner.
+        """
+        record, announced = self._table.get_record(slot), self._unavailable_ranges.get(slot)
+        if announced is None:
+            return
+        ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in record.logs}
+        self._unavailable_ranges[slot] = ranges
+        if any(subtract_ranges(ranges[stream], announced.get(stream, [])) for stream in ranges):
+            for lease in record.list_valid_leases():
+                if lease.writer:
+                    self._work.add_item(self._send_assignment, lease.writer.node, WorkPriority.LEASES)
+
+    def _build_assignment(self, member: Member) -> Assignment:
+        spec = self._membership.spec
+        specs = filter(None, map(spec.slots_by_id.get, sorted(self._table.slots_by_node[member.node.name])))
+        slots = [
+            slot
+            for slot in map(self._describe_slot, specs)
+            if any(lease.writer == member.writer for lease in slot.leases)
+        ]
+        leases = [lease for slot in slots for lease in slot.leases]
+        names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
+        addresses = {name: spec.nodes_by_name[name].address for name in names if name in spec.nodes_by_name}
+        slot_capacity = compute_slot_capacity(member.node)
+        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks, slot_capacity)
+
+    def _describe_slot(self, spec: SlotSpec) -> AssignedSlot:
+        slot, valid_leases = spec.slot, self._table.get_record(spec.slot).list_valid_leases()
+        leases = {lease.writer: lease for lease in valid_leases if not self._membership.has_exited(lease.writer)}
+        first_ticks = {stream: self._table.get_log_state(slot, stream).final_tick for stream in spec.streams}
+        saved_ranges = {
+            stream: subtract_ranges([(MIN_TICK, MAX_TICK)], self._progress.list_unsaved_ranges(slot, stream))
+            for stream in spec.streams
+        }
+        unavailable_ranges = {stream: self._list_unavailable_ranges(slot, stream) for stream in spec.streams}
+        self._index_nodes(spec)
+        if any(unavailable_ranges.values()) or self._may_lack_copyset(slot):
+            self._unavailable_ranges.setdefault(slot, {})
+        else:
+            self._unavailable_ranges.pop(slot, None)
+        losses = {stream: self._progress.losses[slot, stream] for stream in spec.streams}
+        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges, losses)
+
+    def _index_nodes(self, spec: SlotSpec) -> None:
+        """The writers save only to their leases' nodes, so the index is complete until the next assignment."""
+        slot = spec.slot
+        replica_sets = {lease.nodeset for lease in self._table.get_record(slot).leases}
+        replica_sets |= {extent.replicas for stream in spec.streams for extent in self._list_extents(slot, stream)}
+        for node in self._nodes_by_slot.get(slot, ()):
+            self._slots_by_node[node].discard(slot)
+        self._nodes_by_slot[slot] = {replica.node for replicas in replica_sets for replica in replicas}
+        for node in self._nodes_by_slot[slot]:
+            self._slots_by_node[node].add(slot)
+
+    def _may_lack_copyset(self, slot: SlotId) -> bool:
+        unavailable_count = sum(not self._is_available(node) for node in self._nodes_by_slot[slot])
+        return unavailable_count >= self._membership.spec.replica_count
+
+    def _is_available(self, node: str) -> bool:
+        return node in self._membership.alive_nodes and node not in self._get_directives().lost_nodes
+
+    def _list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
+        return [*self._table.extents.list_values(slot, stream), *self._progress.extents[slot, stream]]
+
+    def _list_unavailable_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        return list_extent_ranges(
+            extent
+            for extent in self._list_extents(slot, stream)
+            if not any(self._is_available(replica.node) for replica in extent.replicas)
+        )

@@ -1,0 +1,441 @@
+"""The lease reconciler: every declared slot has an owner, a standby and a nodeset that work.
+
+Work follows changes. A slot is queued when its record changes, when one of its writers fails or reports something
+unusual, or when a node of its nodeset changes. It then queues itself again until its writers are back to normal:
+
+    writers.py describes the writers -> eviction.py decides who goes -> planning.py chooses who comes -> one commit
+
+A rack's failure changes the leases of most slots, which takes a busy controller seconds. Nearly all of them are being
+saved meanwhile. The few that are not, or that are behind, are endangered, and do not wait for their turn.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from runctl.controller.cell.slots.bottlenecks import BottleneckMonitor
+from runctl.controller.cell.slots.capacity import CapacityTracker
+from runctl.controller.cell.slots.eviction import Cause, ControllerView, SlotHistory, Statuses
+from runctl.controller.cell.slots.grants import retire_leases
+from runctl.controller.cell.slots.move_events import MoveRecorder, OwnerChange
+from runctl.controller.cell.slots.nodesets import NodesetSelector
+from runctl.controller.cell.slots.planning import SlotNeeds, SlotPlanner
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.cell.slots.writers import WriterMonitor
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.watchdog import Watchdog
+from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.etcd.store import Outcome
+from runctl.model.directives import Directives
+from runctl.model.health import Condition, Health, format_slots
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.leases import LogState, SlotRecord, Writer, WriterRole
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.model.timing import BOOT_SETTLE_S
+from runctl.node.signals import Broadcast
+from runctl.protocol.leases import ReportProgress
+
+SPREAD_DELAY_S = 1.0
+# In an overloaded cluster every slot is behind. At most this many in each check interval go before all other work.
+MAX_ENDANGERED_COUNT = 16
+
+
+class PendingCommit(NamedTuple):
+    record: SlotRecord
+    outcome: asyncio.Future[Outcome]
+
+
+def _is_steady(record: SlotRecord, statuses: Statuses) -> bool:
+    """Return whether the slot has only an owner that keeps up and an idle standby, so that no timeout is running."""
+    for lease in record.list_valid_leases():
+        assert lease.writer
+        status = statuses[lease.writer]
+        if lease.role is WriterRole.OWNER:
+            is_normal = status.is_keeping_up
+        else:
+            is_normal = lease.role is WriterRole.STANDBY and status.is_ready and not status.is_saving
+        if not is_normal or not status.has_spare_node:
+            return False
+    return True
+
+
+def _update_set(slots: set[SlotId], slot: SlotId, is_included: bool) -> None:
+    if is_included:
+        slots.add(slot)
+    else:
+        slots.discard(slot)
+
+
+class LeaseReconciler:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        writers: WriterMonitor,
+        membership: Membership,
+        work: WorkQueue,
+        watchdog: Watchdog,
+        get_directives: Callable[[], Directives],
+        get_present_tick: Callable[[], Tick | None],
+        record_event: Callable[..., None],
+        can_commit: Callable[[], bool],
+    ) -> None:
+        """`can_commit` returns whether etcd answers and holds a configuration."""
+        self._table = table
+        self._progress = progress
+        self._writers = writers
+        self._membership = membership
+        self._work = work
+        self._watchdog = watchdog
+        self._clock = membership.clock
+        self._get_directives = get_directives
+        self._get_present_tick = get_present_tick
+        self._can_commit = can_commit
+        self._moves = MoveRecorder(membership, work, record_event)
+        self._bottlenecks = BottleneckMonitor(table, progress, membership)
+        self._histories: defaultdict[SlotId, SlotHistory] = defaultdict(SlotHistory)
+        self._commits: dict[SlotId, PendingCommit] = {}
+        # The operator who asked for each move in progress.
+        self._actors: dict[SlotId, str] = {}
+        self._slot_reconciled = Broadcast()
+        self._has_term_ended = False
+        # They are not steady, so a timer queues them again.
+        self._watched_slots: set[SlotId] = set()
+        self._endangered_check_times: defaultdict[SlotId, float] = defaultdict(float)
+        # Their lease changes wait for a commit of their logs.
+        self._blocked_slots: set[SlotId] = set()
+        # They lack an owner or a reserved standby, or could not be planned. They are retried when capacity changes.
+        self._waiting_slots: set[SlotId] = set()
+        self._has_capacity_changed = False
+        # Their next plan looks for a better standby.
+        self._review_slots: set[SlotId] = set()
+        # The slots without a working standby or a spare storage node, and those without spare capacity.
+        self._unprotected_slots: set[SlotId] = set()
+        self.unreserved_slots: set[SlotId] = set()
+        # The slots that wait for a new owner, or none of whose writers works. Another cell may lend them capacity.
+        self.unserved_slots: set[SlotId] = set()
+        self._arrival_time = self._clock.time
+        # `_refresh_cluster` keeps these three current.
+        self._can_place, self._view = False, ControllerView.INCOMPLETE
+        self._storage_nodes = list_storage_nodes(membership, get_directives())
+        self._planner = self._create_planner()
+        membership.change_listeners.append(self._handle_member_change)
+        table.record_listeners.append(self._handle_record_change)
+        progress.listeners.append(self._handle_report)
+
+    async def run(self) -> None:
+        """Look for the changes that no event announces, such as an overdue report or the end of a backoff."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._monitor_commits())
+                while True:
+                    self.queue_refresh()
+                    self._work.add_item(self._reconcile_endangered_slots, None, WorkPriority.REPORTS)
+                    await asyncio.sleep(self._get_check_interval())
+        finally:
+            self._has_term_ended = True
+            self._slot_reconciled.notify()
+
+    def get_planner(self) -> SlotPlanner:
+        """Return the planner for the current configuration. Only a new configuration or a drain visits all slots."""
+        capacity, draining_servers = self._planner.capacity, self._get_directives().draining_servers
+        if capacity.spec is not self._membership.spec or capacity.draining_servers != draining_servers:
+            self._planner = self._create_planner()
+        return self._planner
+
+    async def move_slots(self, targets: Mapping[SlotId, str], actor: str, resets_nodesets: bool = False) -> None:
+        """Try once to give each slot of `targets` to its node. `resets_nodesets` also balances all nodesets anew."""
+        if resets_nodesets:
+            processes = self.get_planner().capacity.ledger.list_candidates()
+            targets = {load.slot: process.node for process in processes for load in process.slot_loads} | dict(targets)
+        self._actors = dict.fromkeys(targets, actor)
+        self._set_targets(targets)
+        try:
+            for slot in targets:
+                await self._slot_reconciled.wait_until(partial(self._is_move_finished, slot))
+        finally:
+            self._actors = {}
+        self._moves.flush_events()
+
+    def list_conditions(self) -> Iterator[Condition]:
+        yield from self._bottlenecks.list_conditions()
+        for key, slots, description, remedy in (
+            (
+                "slots_isolated",
+                {slot for slot, history in self._histories.items() if history.is_isolated(self._clock.time)},
+                "are isolated because their owners keep crashing",
+                "read the owner's log with `runctl logs`; repair the front-end or `runctl exclude` the slots",
+            ),
+            (
+                "slots_unprotected",
+                self._unprotected_slots,
+                "lack a working standby or a spare storage node",
+                "none, unless it lasts more than a few seconds; then restore servers, or add some in another rack",
+            ),
+        ):
+            if slots:
+                cause = f"slots {format_slots(slots)} {description}"
+                yield Condition(key=key, health=Health.AT_RISK, cause=cause, remedy=remedy, slots=tuple(sorted(slots)))
+
+    async def _monitor_commits(self) -> None:
+        """A commit that never finishes would block its slot for good, so it ends the term."""
+        while True:
+            if outcomes := [commit.outcome for commit in self._commits.values()]:
+                with self._watchdog.monitor_pass("leases"):
+                    await asyncio.wait(outcomes)
+            await asyncio.sleep(self._membership.timing.eviction_timeout_s)
+
+    def _reconcile_endangered_slots(self, _key: None) -> None:
+        """Stalled slots go first, and then those that have waited longest. One item lets them share a commit."""
+        # Without most writers' reports, most slots only seem to be stalled.
+        if self._view is ControllerView.INCOMPLETE:
+            return
+        groups, check_times = self._writers.list_endangered_slots(), self._endangered_check_times
+        slots = [slot for group in groups for slot in sorted(group, key=check_times.__getitem__)][:MAX_ENDANGERED_COUNT]
+        for slot in slots:
+            check_times[slot] = self._clock.time
+            self._reconcile_slot(slot)
+        if unplaced_slots := [slot for slot in slots if slot in self._planner.unplaced_loads]:
+            self._place_owners(None)
+            for slot in unplaced_slots:
+                self._reconcile_slot(slot)
+
+    def _get_check_interval(self) -> float:
+        return self._membership.timing.progress_interval_s / 2
+
+    def _is_move_finished(self, slot: SlotId) -> bool:
+        return self._has_term_ended or (slot not in self._planner.targets and slot not in self._commits)
+
+    def _get_expected_record(self, slot: SlotId) -> SlotRecord:
+        return self._commits[slot].record if slot in self._commits else self._table.get_record(slot)
+
+    def _create_planner(self) -> SlotPlanner:
+        membership = self._membership
+        capacity = CapacityTracker(self._table, self._progress, membership, self._get_directives().draining_servers)
+        self._storage_nodes = list_storage_nodes(membership, self._get_directives())
+        selector = NodesetSelector(self._storage_nodes, membership.spec.replica_count)
+        planner = SlotPlanner(membership, capacity, selector, self._histories)
+        slots = sorted({*membership.spec.slots_by_id, *self._table.records})
+        for slot in slots:
+            planner.account_record(self._get_expected_record(slot))
+        self.queue_refresh()
+        self._review_slots.update(slots)
+        self._queue_slots(slots)
+        return planner
+
+    def queue_refresh(self, *_: object) -> None:
+        # It has the priority of a report, because the slots' decisions depend on it.
+        self._work.add_item(self._refresh_cluster, None, WorkPriority.REPORTS)
+
+    def _queue_slots(self, slots: Iterable[SlotId], priority: WorkPriority = WorkPriority.LEASES) -> None:
+        for slot in slots:
+            self._work.add_item(self._reconcile_slot, slot, priority)
+
+    def _queue_unwatched_slots(self, slots: Iterable[SlotId]) -> None:
+        self._queue_slots(slot for slot in slots if slot not in self._watched_slots)
+
+    def _handle_report(self, report: ReportProgress) -> None:
+        self._queue_unwatched_slots(self._writers.list_unusual_slots(report, self._planner.nodesets.selector))
+
+    def _handle_member_change(self, member: Member) -> None:
+        if member.node.kind in (NodeKind.READOUT, NodeKind.STORAGE):
+            self.queue_refresh()
+        if member.node.kind is NodeKind.READOUT:
+            self._arrival_time, self._has_capacity_changed = self._clock.time, True
+            if not member.is_reachable:
+                self.get_planner().capacity.refresh_process(member)
+            self._queue_slots(self._table.slots_by_node[member.node.name])
+
+    def _handle_record_change(self, old: SlotRecord, new: SlotRecord) -> None:
+        if new.slot in self._blocked_slots or old.list_valid_leases() != new.list_valid_leases():
+            self._queue_slots([new.slot])
+
+    def _refresh_cluster(self, _key: None) -> None:
+        """Update what all slots' decisions share. The cost follows the number of daemons, not of slots."""
+        membership, planner = self._membership, self.get_planner()
+        ledger = planner.capacity.ledger
+        if planner.refresh_processes():
+            self._has_capacity_changed = True
+            # The delay lets the other servers of a rack return, so that each standby is replaced only once.
+            for rack in sorted({process.rack for process in ledger.processes.values()}):
+                self._work.add_delayed_item(self._spread_standbys, rack, WorkPriority.NODESETS, SPREAD_DELAY_S)
+        # A controller that hears too few daemons may be the one that is cut off, and then no change could help.
+        self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self.is_booting()
+        self._view = self._writers.assess_view()
+        self._refresh_storage_nodes()
+        for node in self._writers.list_overdue_nodes():
+            self._queue_unwatched_slots(self._table.slots_by_node[node])
+        if self._has_capacity_changed and self._can_place and self._can_commit():
+            self._has_capacity_changed = False
+            self._review_slots |= self._waiting_slots
+            for slot in sorted(self._waiting_slots):
+                has_owner = self._table.get_record(slot).owner is not None
+                self._queue_slots([slot], WorkPriority.NODESETS if has_owner else WorkPriority.LEASES)
+
+    def _refresh_storage_nodes(self) -> None:
+        nodes = list_storage_nodes(self._membership, self._get_directives())
+        if nodes == self._storage_nodes:
+            return
+        self._storage_nodes, self._has_capacity_changed = nodes, True
+        selector = NodesetSelector(nodes, self._membership.spec.replica_count)
+        slots = self._planner.nodesets.set_selector(selector)
+        leases = {
+            slot: lease for slot in slots if (lease := self._get_expected_record(slot).find_lease(WriterRole.OWNER))
+        }
+        for slot in self._planner.sort_slots(
+            {slot: lease.writer.node for slot, lease in leases.items() if lease.writer}
+        ):
+            is_urgent = not selector.has_spare_node(leases[slot].nodeset)
+            self._queue_slots([slot], WorkPriority.LEASES if is_urgent else WorkPriority.NODESETS)
+
+    def is_booting(self) -> bool:
+        """Return whether no owner is running and more readout processes or storage nodes are about to arrive."""
+        membership = self._membership
+        return (
+            self._clock.time - self._arrival_time < BOOT_SETTLE_S
+            and not (
+                all(member.incarnation is not None for member in membership.list_members(NodeKind.READOUT))
+                and all(member.storage_report for member in membership.list_members(NodeKind.STORAGE))
+            )
+            and not any(map(self._progress.find_report, self._table.slots_by_owner))
+        )
+
+    def _spread_standbys(self, owner_rack: str) -> None:
+        slots = self.get_planner().capacity.ledger.list_concentrated_slots(owner_rack)
+        self._review_slots.update(slots)
+        self._queue_slots(slots, WorkPriority.NODESETS)
+
+    def _place_owners(self, _key: None) -> None:
+        planner, reports = self.get_planner(), self._progress.reports
+        headrooms_s = {slot: reports[slot].ring_headroom_s for slot in planner.unplaced_loads if slot in reports}
+        self._set_targets(planner.place_owners(headrooms_s))
+
+    def _set_targets(self, targets: Mapping[SlotId, str | None]) -> None:
+        planner = self.get_planner()
+        planner.targets.update(targets)
+        for slot in targets:
+            planner.unplaced_loads.pop(slot, None)
+            planner.account_record(self._get_expected_record(slot))
+        self._queue_slots(planner.sort_slots(targets))
+
+    def _reconcile_slot(self, slot: SlotId) -> None:
+        planner, record, history = self.get_planner(), self._table.get_record(slot), self._histories[slot]
+        statuses = self._writers.describe_writers(record, planner.nodesets.selector, planner.capacity.draining_servers)
+        timeout_s = self._membership.timing.eviction_timeout_s
+        history.observe_writers(record, statuses, self._clock.time, timeout_s, self._view is ControllerView.CURRENT)
+        if slot not in self._commits:
+            self._change_leases(record, statuses, history)
+        _update_set(self._unprotected_slots, slot, self._is_unprotected(record, statuses))
+        _update_set(self._watched_slots, slot, slot in self._blocked_slots or not _is_steady(record, statuses))
+        if slot in self._watched_slots:
+            self._work.add_delayed_item(self._reconcile_slot, slot, WorkPriority.LEASES, self._get_check_interval())
+        elif (remaining_s := history.get_crash_expiry_time() - self._clock.time) > 0:
+            delay_s = remaining_s + self._get_check_interval()
+            self._work.add_delayed_item(self._reconcile_slot, slot, WorkPriority.NODESETS, delay_s)
+        else:
+            del self._histories[slot]
+        self._slot_reconciled.notify()
+
+    def _change_leases(self, record: SlotRecord, statuses: Statuses, history: SlotHistory) -> None:
+        slot, planner = record.slot, self._planner
+        causes = history.find_causes()
+        outgoing = [lease for lease in record.leases if lease.role is WriterRole.OUTGOING]
+        new_record = retire_leases(record, [lease.epoch for lease in outgoing if history.can_retire(lease)])
+        planner.unplaced_loads.pop(slot, None)
+        can_plan = self._can_place and self._can_commit()
+        needs_auxiliary = history.needs_auxiliary(self._view)
+        if can_plan:
+            reviews_standby = slot in self._review_slots
+            needs = SlotNeeds(statuses, causes, needs_auxiliary, history.is_auxiliary_too_slow(), reviews_standby)
+            new_record = planner.plan_leases(new_record, needs)
+            if slot in planner.unplaced_loads:
+                self._work.add_item(self._place_owners, None, WorkPriority.LEASES)
+                return
+            # With a target and no owner, the slot lacks storage and not capacity.
+            if new_record.owner or not planner.targets.get(slot):
+                new_record = self._complete_record(new_record)
+        else:
+            self._has_capacity_changed = True
+        has_changed = new_record != record and self._can_commit()
+        self._set_blocked(slot, has_changed and self._table.is_busy(slot))
+        if slot not in self._blocked_slots:
+            planner.targets.pop(slot, None)
+            if _is_steady(record, statuses):
+                self._review_slots.discard(slot)
+            if has_changed:
+                self._start_commit(record, new_record, causes)
+        expected = self._get_expected_record(slot)
+        planner.account_record(expected)
+        is_declared = slot in self._membership.spec.slots_by_id
+        needs_standby = is_declared and expected.owner is not None and not history.is_isolated(self._clock.time)
+        _update_set(self.unreserved_slots, slot, needs_standby and not planner.capacity.ledger.is_reserved(slot))
+        needs_owner = is_declared and (expected.owner is None or expected.owner in causes)
+        _update_set(self._waiting_slots, slot, not can_plan or needs_owner or slot in self.unreserved_slots)
+        is_stalled = needs_auxiliary and not any(status.is_ready for status in statuses.values())
+        _update_set(self.unserved_slots, slot, needs_owner or (is_stalled and expected.owner == record.owner))
+
+    def _set_blocked(self, slot: SlotId, is_blocked: bool) -> None:
+        if is_blocked != (slot in self._blocked_slots):
+            _update_set(self._blocked_slots, slot, is_blocked)
+            self._work.add_item(self._reserve_blocked_slots, None, WorkPriority.REPORTS)
+
+    def _reserve_blocked_slots(self, _key: None) -> None:
+        self._table.reserve_slots(set(self._blocked_slots))
+
+    def _is_unprotected(self, record: SlotRecord, statuses: Statuses) -> bool:
+        lease, standby = record.find_lease(WriterRole.OWNER), record.find_writer(WriterRole.STANDBY)
+        if lease is None or lease.writer is None:
+            return False
+        if not self._planner.nodesets.selector.has_spare_node(lease.nodeset):
+            return True
+        # An owner that cannot save has a condition of its own.
+        if not statuses[lease.writer].is_working:
+            return False
+        if standby is None or not statuses[standby].is_working:
+            return True
+        return not (statuses[lease.writer].has_spare_node and statuses[standby].has_spare_node)
+
+    def _complete_record(self, record: SlotRecord) -> SlotRecord:
+        """Add the declared streams, and record whether the slot has capacity."""
+        if (spec := self._membership.spec.slots_by_id.get(record.slot)) is None:
+            return record
+        no_capacity_tick = record.no_capacity_tick if record.owner else MAX_TICK
+        if record.owner and no_capacity_tick == MAX_TICK:
+            no_capacity_tick = self._get_present_tick() or MIN_TICK
+        return replace(
+            record, logs=dict.fromkeys(spec.streams, LogState()) | record.logs, no_capacity_tick=no_capacity_tick
+        )
+
+    def _start_commit(self, old: SlotRecord, new: SlotRecord, causes: Mapping[Writer, Cause]) -> None:
+        for writer, cause in causes.items():
+            # Its heartbeats look normal and its process now has room, so placement would otherwise prefer it.
+            if cause is Cause.SUPERSEDED and writer != old.find_writer(WriterRole.AUXILIARY):
+                self._membership.record_lag(self._membership.members[writer.node].node.server.name)
+        outcome = self._table.commit_change(new)
+        self._commits[new.slot] = PendingCommit(new, outcome)
+        owner_cause = causes.get(old.owner, Cause.OPERATOR) if old.owner else None
+        outcome.add_done_callback(lambda _: self._finish_commit(old, owner_cause))
+
+    def _finish_commit(self, old: SlotRecord, owner_cause: Cause | None) -> None:
+        slot = old.slot
+        new, outcome = self._commits.pop(slot)
+        self._has_capacity_changed = True
+        self._slot_reconciled.notify()
+        if outcome.cancelled() or outcome.result() is not Outcome.APPLIED:
+            self._work.add_delayed_item(self._reconcile_slot, slot, WorkPriority.LEASES, self._get_check_interval())
+            return
+        self._queue_slots([slot])
+        if old.owner == new.owner:
+            return
+        self._moves.add_change(OwnerChange(slot, old.owner, new.owner), owner_cause, self._actors.get(slot))
+        if owner_cause is Cause.EXITED:
+            self._histories[slot].record_crash(self._clock.time)
+        if new.owner:
+            # The slot may have taken the room that its new owner had reserved for other slots' standbys.
+            self._waiting_slots |= self.get_planner().capacity.ledger.list_unreserved_slots(new.owner.node)

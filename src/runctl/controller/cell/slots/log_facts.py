@@ -1,0 +1,131 @@
+"""Gathers the inputs of `log.commit` from etcd's mirror, the writers' reports, the schedule and the clock."""
+
+from collections.abc import Callable
+
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.requests import RequestIndex
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Membership
+from runctl.frontend.outages import select_latest_outage
+from runctl.log.commit import LogFacts
+from runctl.log.requests import LogRequest
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import SlotId, Stream
+from runctl.model.leases import SlotRecord, WriterRole
+from runctl.model.schedule import compute_max_lookback_s
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, floor_to_grid, merge_ranges, to_ticks
+from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
+from runctl.protocol.storage import Priority
+
+
+def is_rebuilding(record: SlotRecord) -> bool:
+    """Return whether a lease stands for the ones that etcd has forgotten, after a rollback or a migration."""
+    return any(lease.writer is None for lease in record.leases)
+
+
+def _find_held_tick(progress: SlotProgress, stream: Stream) -> Tick:
+    """Return the first tick that the writer holds in memory, or that may be on its way there from the ring."""
+    logs = [log for log in progress.streams if log.stream is stream]
+    reads = [log.reading for log in logs if log.reading and progress.state in WORKING_STATES]
+    return min([*reads, *(log.queued[0] for log in logs if log.queued)], default=(MAX_TICK,))[0]
+
+
+class FactCollector:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        requests: RequestIndex,
+        history: RequestIndex,
+        membership: Membership,
+        get_past_tick: Callable[[], Tick | None],
+    ) -> None:
+        """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted.
+
+        `history` has the requests of settled runs and dumps, which a log that is rebuilt must honour too.
+        """
+        self._table = table
+        self._progress = progress
+        self._requests = requests
+        self._history = history
+        self._membership = membership
+        self._clock = membership.clock
+        self._get_past_tick = get_past_tick
+        self._start_time = self._clock.time
+
+    def find_ring_tick(self, age_s: float = 0.0) -> Tick:
+        """Return a tick that had certainly left the rings `age_s` ago. It is MIN_TICK if no clock can be trusted."""
+        spec, past_tick = self._membership.spec, self._get_past_tick()
+        if past_tick is None:
+            return MIN_TICK
+        return floor_to_grid(past_tick - to_ticks(spec.ring_depth_s + age_s), spec.grid_ticks)
+
+    def find_requestable_tick(self, slot: SlotId, stream: Stream) -> Tick:
+        """Return the lowest tick at which a new window can start. Only a dump's window starts in the past."""
+        spec = self._membership.spec
+        if slot in spec.slots_by_id and spec.slots_by_id[slot].dump_stream is stream:
+            return self.find_ring_tick(compute_max_lookback_s(spec))
+        # After a cold start, a wrong clock can have saved ticks that are still far ahead.
+        return min(self._progress.get_saved_tick(slot, stream), self._get_past_tick() or MIN_TICK)
+
+    def collect_facts(self, record: SlotRecord, stream: Stream) -> LogFacts:
+        spec, timing, progress, slot = self._membership.spec, self._membership.timing, self._progress, record.slot
+        max_age_s, queued_tick, report_tick = 0.0, MAX_TICK, MAX_TICK
+        for lease in record.list_valid_leases():
+            report = progress.find_report(lease.writer)
+            age_s = self._clock.time - (report.time if report else self._start_time)
+            # A writer that stays silent and cannot be replaced must not keep a loss pending.
+            if min(age_s, self._clock.time - self._membership.isolation_end_time) < 2 * timing.eviction_timeout_s:
+                # Until it has reported, it may hold any tick in memory, or know why it was lost.
+                max_age_s, queued_tick = max(max_age_s, age_s), queued_tick if report else MIN_TICK
+                if report and slot in report.slots:
+                    queued_tick = min(queued_tick, _find_held_tick(report.slots[slot], stream))
+                    report_tick = min(report_tick, report.slots[slot].report_tick)
+        # A report can be much older than `max_age_s`: it may have waited in a socket, and the observer's clock stands
+        # still while this process is paused. Its writer may since have read any tick that the ring held then.
+        reported_ring_tick = report_tick - to_ticks(spec.ring_depth_s + timing.progress_interval_s)
+        slot_spec = spec.slots_by_id.get(slot)
+        indexes = [self._requests, self._history] if is_rebuilding(record) else [self._requests]
+        requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
+        return LogFacts(
+            trimmed_tick=self._table.get_trimmed_tick(slot, stream),
+            committed_extents=self._table.extents.list_values(slot, stream),
+            committed_losses=self._table.losses.list_losses(slot, stream),
+            reported_extents=progress.extents[slot, stream],
+            reported_losses=progress.losses[slot, stream],
+            unsavable=self._list_unsavable_ranges(record, requests[0]) if requests else [],
+            requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
+            timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
+            # The margin is for a read that was in flight at the report.
+            expired_tick=min(
+                self.find_ring_tick(max_age_s + timing.progress_interval_s),
+                floor_to_grid(reported_ring_tick, spec.grid_ticks),
+            ),
+            queued_tick=MIN_TICK if self._is_schedule_outdated(record) else queued_tick,
+            requestable_tick=self.find_requestable_tick(slot, stream),
+        )
+
+    def _is_schedule_outdated(self, record: SlotRecord) -> bool:
+        """Return whether one of the slot's writers follows a newer schedule than this controller has.
+
+        Suppose that a run stops while the controller is paused. When it wakes, it can read new reports
+        before its watch brings the stop. It would then record the ticks after the stop as lost.
+        """
+        reports = filter(None, (self._progress.find_report(lease.writer) for lease in record.list_valid_leases()))
+        return any(report.message.schedule_version > self._requests.schedule.version for report in reports)
+
+    def _list_unsavable_ranges(self, record: SlotRecord, request: LogRequest) -> list[Gap]:
+        state, min_priority = self._progress.get_state(record.slot), Priority.DUMP
+        if state is CaptureState.STORAGE_FULL and (lease := record.find_lease(WriterRole.OWNER)):
+            members = filter(None, (self._membership.members.get(replica.node) for replica in lease.nodeset))
+            reports = filter(None, (member.storage_report for member in members if member.is_serving_storage))
+            if sum(report.min_priority <= Priority.DUMP for report in reports) < lease.replica_count:
+                min_priority = Priority.ESSENTIAL
+        return request.list_unsavable_ranges(state, min_priority, self._find_outage_range(record))
+
+    def _find_outage_range(self, record: SlotRecord) -> TickRange | None:
+        """Return the latest outage that a writer reports. A new writer takes seconds to detect it too."""
+        reports = [self._progress.find_current_report(lease.writer) for lease in record.list_valid_leases()]
+        return select_latest_outage(
+            report.slots[record.slot].outage_range for report in reports if report and record.slot in report.slots
+        )

@@ -1,0 +1,282 @@
+"""The log reconciler: it runs `log.commit` for a slot when needed, and sends the resulting fences, copies and commits.
+
+A slot whose logs only grow needs no decision, because readers use the writers' reports. It gets one when:
+
+- someone awaits ranges that are now saved, such as the end of a run or of an archive file;
+- extents have been trimmed, a lease has been retired, or a fence is in progress;
+- requested ticks are lost, by a writer's report or because they have left the ring;
+- a reader or the archive waits at a hole that no writer can fill, such as the one between two runs;
+- MAX_COMMIT_INTERVAL_S has passed.
+
+Each of these events queues `_check_slot`, which also sets a timer for the only condition that no event announces: the
+time at which the slot's first unsaved tick leaves the ring.
+"""
+
+import asyncio
+import logging
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+
+from msgspec.structs import replace
+
+from runctl.controller.cell.slots.fences import FenceSender
+from runctl.controller.cell.slots.log_facts import FactCollector, is_rebuilding
+from runctl.controller.cell.slots.nodesets import NodesetSelector
+from runctl.controller.cell.slots.progress import ProgressTable
+from runctl.controller.cell.slots.requests import RequestIndex
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.work_queue import WorkPriority
+from runctl.etcd.store import Outcome
+from runctl.log.commit import MAX_CHANGE_COUNT, SlotDecision, decide_slot
+from runctl.model.blocks import LogRange
+from runctl.model.directives import Directives
+from runctl.model.extents import Extent, StorageReplica
+from runctl.model.health import Condition, Health, format_names, format_slots
+from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.leases import SlotRecord, WriterRole
+from runctl.model.schedule import Schedule
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, intersect_ranges, to_seconds
+from runctl.model.timing import DISK_CALL_TIMEOUT_S
+from runctl.protocol.leases import ReportProgress
+from runctl.protocol.storage import CopyRanges, Priority
+from runctl.transport.errors import TransportError
+
+logger = logging.getLogger(__name__)
+
+# Reported extents are committed at least this often, which bounds what writers and controllers hold in memory.
+MAX_COMMIT_INTERVAL_S = 60.0
+# The periodic commits of this many consecutive slots share a transaction. The next group's are one second earlier.
+PERIODIC_GROUP_SLOT_COUNT = 16
+
+
+class LogReconciler:
+    def __init__(
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        requests: RequestIndex,
+        history: RequestIndex,
+        membership: Membership,
+        get_directives: Callable[[], Directives],
+        get_past_tick: Callable[[], Tick | None],
+    ) -> None:
+        self._table = table
+        self._progress = progress
+        self._requests = requests
+        self._facts = FactCollector(table, progress, requests, history, membership, get_past_tick)
+        self._membership = membership
+        self._work = work = progress.work
+        self._get_directives = get_directives
+        self._fences = FenceSender(membership, work, partial(self._queue_checks, priority=WorkPriority.FENCES))
+        self._copying_slots: set[SlotId] = set()
+        # Their checks found another commit in progress, and are repeated when it changes the record.
+        self._blocked_slots: set[SlotId] = set()
+        table.request_listeners.append(self._queue_checks)
+        table.reader_listeners.append(self._observe_reader)
+        table.record_listeners.append(self._observe_record)
+        progress.listeners.append(self._observe_report)
+        requests.listeners.append(self._observe_schedule)
+
+    async def run(self) -> None:
+        """Queue each slot's first check. The work queue does the rest."""
+        for slot, record in sorted(self._table.records.items()):
+            self._observe_record(SlotRecord(slot), record)
+
+    def list_conditions(self) -> Iterator[Condition]:
+        if waiting := self._fences.find_blocking_nodes(self._get_directives().lost_nodes):
+            slots = tuple(sorted(waiting))
+            servers = {node.removeprefix(f"{NodeKind.STORAGE}-") for nodes in waiting.values() for node in nodes}
+            yield Condition(
+                key="slots_unfenced",
+                health=Health.AT_RISK,
+                cause=f"slots {format_slots(slots)} have pending ranges or cannot be archived, because the storage "
+                f"nodes of servers {format_names(sorted(servers))} do not answer",
+                remedy="restore those servers; if their data is gone for good, `runctl declare-lost` them",
+                slots=slots,
+            )
+
+    def _observe_record(self, old: SlotRecord, new: SlotRecord) -> None:
+        if not old.logs:
+            offset_s = new.slot // PERIODIC_GROUP_SLOT_COUNT % MAX_COMMIT_INTERVAL_S
+            self._queue_periodic_commit(new.slot, MAX_COMMIT_INTERVAL_S - offset_s)
+        if not old.logs or old.leases != new.leases or new.slot in self._blocked_slots:
+            self._queue_checks([new.slot], WorkPriority.FENCES)
+
+    def _observe_report(self, report: ReportProgress) -> None:
+        for progress in report.slots:
+            if progress.slot in self._table.awaited_ranges:
+                self._queue_checks([progress.slot])
+            for log in progress.streams:
+                if log.losses:
+                    self._queue_later_check(progress.slot)
+
+    def _observe_reader(self, slot: SlotId, stream: Stream) -> None:
+        """A follower cannot pass the hole between two runs until that is committed as `not_requested`."""
+        hole = self._progress.list_unsaved_ranges(slot, stream)[0]
+        if not clip_ranges(self._requests.list_ranges(slot, stream), *hole):
+            self._table.await_ranges(slot, stream, [hole])
+
+    def _observe_schedule(self, old: Schedule, new: Schedule) -> None:
+        """A slot has no timer for ticks that were not requested at its latest check, so all slots need another."""
+        old_windows = [replace(window, stop_tick=MAX_TICK) for window in old.windows]
+        new_windows = [window for window in new.windows if replace(window, stop_tick=MAX_TICK) not in old_windows]
+        delay_s = self._compute_expiry_delay(min((window.start_tick for window in new_windows), default=MAX_TICK))
+        self._work.add_delayed_item(self._queue_all_checks, None, WorkPriority.SETTLEMENT, delay_s)
+
+    def _queue_all_checks(self, _key: None) -> None:
+        self._queue_checks(self._table.records)
+
+    def _queue_checks(self, slots: Iterable[SlotId], priority: WorkPriority = WorkPriority.SETTLEMENT) -> None:
+        for slot in slots:
+            self._work.add_item(self._check_slot, slot, priority)
+
+    def _queue_later_check(self, slot: SlotId, delay_s: float = 0.0) -> None:
+        """The facts change with the writers' reports, so a timer that is shorter than their interval gains nothing."""
+        delay_s = max(delay_s, self._membership.timing.progress_interval_s)
+        self._work.add_delayed_item(self._check_slot, slot, WorkPriority.SETTLEMENT, delay_s)
+
+    def _queue_periodic_commit(self, slot: SlotId, delay_s: float) -> None:
+        self._work.add_delayed_item(self._commit_periodically, slot, WorkPriority.PERIODIC_COMMITS, delay_s)
+
+    def _commit_periodically(self, slot: SlotId) -> None:
+        """This commit also closes the holes that nobody waits for."""
+        self._queue_periodic_commit(slot, MAX_COMMIT_INTERVAL_S)
+        self._table.due_slots.add(slot)
+        self._check_slot(slot)
+
+    def _check_slot(self, slot: SlotId) -> None:
+        table = self._table
+        if slot not in table.records:
+            return
+        if table.is_busy(slot) or slot in table.reserved_slots:
+            self._blocked_slots.add(slot)
+            self._queue_later_check(slot)
+            return
+        self._blocked_slots.discard(slot)
+        delay_s = self._compute_decision_delay(table.records[slot])
+        if delay_s <= 0:
+            self._reconcile_slot(table.records[slot])
+        if delay_s < math.inf:
+            self._queue_later_check(slot, delay_s)
+
+    def _compute_decision_delay(self, record: SlotRecord) -> float:
+        """Return the time until the slot needs a decision, if no event comes first. This is cheaper than deciding."""
+        has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in record.leases)
+        if has_retired_lease or self._fences.is_requested(record.slot) or self._is_commit_due(record):
+            return 0.0
+        return min((self._compute_gap_delay(record.slot, stream) for stream in record.logs), default=math.inf)
+
+    def _is_commit_due(self, record: SlotRecord) -> bool:
+        slot = record.slot
+        return slot in self._table.due_slots or any(
+            not intersect_ranges(awaited, self._progress.list_unsaved_ranges(slot, stream))
+            for stream in record.logs
+            for awaited in self._table.list_awaited_ranges(slot, stream)
+        )
+
+    def _compute_gap_delay(self, slot: SlotId, stream: Stream) -> float:
+        """Return the time until the log may have a gap that must be committed without waiting for other changes."""
+        unsaved, requested = self._progress.list_unsaved_ranges(slot, stream), self._requests.list_ranges(slot, stream)
+        skipped = self._table.get_log_state(slot, stream).skipped
+        if self._progress.losses[slot, stream] or intersect_ranges(requested, skipped):
+            return 0.0
+        delay_s = math.inf
+        if missing := intersect_ranges(requested, unsaved):
+            delay_s = self._compute_expiry_delay(missing[0][0])
+        hole_start_tick, hole_end_tick = unsaved[0]
+        if hole_end_tick == MAX_TICK or clip_ranges(requested, hole_start_tick, hole_end_tick):
+            return delay_s
+        if any(awaited[0][0] < hole_end_tick for awaited in self._table.list_awaited_ranges(slot, stream)):
+            if hole_end_tick <= self._facts.find_requestable_tick(slot, stream):
+                return 0.0
+            return min(delay_s, self._compute_expiry_delay(hole_end_tick))
+        return delay_s
+
+    def _compute_expiry_delay(self, tick: Tick) -> float:
+        """Return the time until `tick` leaves the ring. The clock can step, so it is at most the ring's depth."""
+        interval_s = self._membership.timing.progress_interval_s
+        ring_tick = self._facts.find_ring_tick(interval_s)
+        if ring_tick == MIN_TICK:
+            return 2 * interval_s
+        return min(to_seconds(tick - ring_tick), self._membership.spec.ring_depth_s)
+
+    def _reconcile_slot(self, record: SlotRecord) -> None:
+        table, slot = self._table, record.slot
+        logs = {stream: self._facts.collect_facts(record, stream) for stream in record.logs}
+        lost_nodes, replica_count = self._get_directives().lost_nodes, self._membership.spec.replica_count
+        # A tick gets the highest epoch among the answers, and no writer reports the epochs of a log that is rebuilt.
+        is_deferred = is_rebuilding(record) and self._fences.is_collecting_answers(slot, lost_nodes)
+        answers = {} if is_deferred else self._fences.get_answers(slot)
+        decision = decide_slot(record, logs, answers, lost_nodes, replica_count)
+        self._start_fence_or_copies(decision)
+        # The fence's answers will need a commit in a few milliseconds, which includes the reported extents too.
+        expects_answer = self._fences.is_awaiting_answer(slot, self._membership.timing.progress_interval_s)
+        if not decision.is_urgent and (expects_answer or not self._is_commit_due(record)):
+            return
+        table.due_slots.discard(slot)
+        if decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks:
+            commit = table.commit_change(decision.record, decision.extents, decision.losses, decision.trimmed_ticks)
+            commit.add_done_callback(partial(self._finish_commit, decision))
+
+    def _finish_commit(self, decision: SlotDecision, commit: asyncio.Future[Outcome]) -> None:
+        slot = decision.record.slot
+        if commit.result() is not Outcome.APPLIED:
+            self._table.due_slots.add(slot)
+            self._queue_later_check(slot)
+        elif decision.is_partial:
+            self._table.request_commit([slot])
+
+    def _start_fence_or_copies(self, decision: SlotDecision) -> None:
+        slot = decision.record.slot
+        if decision.copies:
+            # A later answer may show that the data has enough copies.
+            if slot not in self._copying_slots and not self._fences.is_awaiting_answer(slot):
+                self._copying_slots.add(slot)
+                self._work.start_task(self._copy_extents(slot, decision.copies))
+        elif decision.fence:
+            self._fences.request_fence(decision.record, decision.fence)
+        elif not decision.is_partial:
+            self._fences.discard_answers(slot)
+
+    async def _copy_extents(self, slot: SlotId, copies: list[tuple[Stream, Extent]]) -> None:
+        """Complete the copysets of data that a fence has found on too few nodes (F7)."""
+        groups: defaultdict[tuple[Stream, tuple[StorageReplica, ...]], list[Extent]] = defaultdict(list)
+        for stream, extent in copies[:MAX_CHANGE_COUNT]:
+            groups[stream, extent.replicas].append(extent)
+        try:
+            for (stream, _), extents in groups.items():
+                await self._copy_group(slot, stream, extents)
+            self._table.request_commit([slot])
+        except TransportError as error:
+            # New answers show a source that has failed or found its copy damaged.
+            logger.warning("cannot copy the uncommitted data of slot=%d: %s", slot, error)
+            self._fences.discard_answers(slot)
+        finally:
+            self._copying_slots.remove(slot)
+
+    async def _copy_group(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
+        """All `extents` have the same replicas."""
+        count, nodes = self._membership.spec.replica_count, list_storage_nodes(self._membership, self._get_directives())
+        selector = NodesetSelector(nodes, count)
+        sources = list({node.rack: node for node in selector.list_working_nodes(extents[0].replicas)}.values())
+        # A node of the slot's own nodesets may have the data already.
+        leases = self._table.get_record(slot).leases
+        loads = Counter({replica.node: -1 for lease in leases for replica in lease.nodeset})
+        copyset = selector.extend_copyset(sources, count, Priority.DUMP, loads, "")
+        if not sources or len(copyset) < count:
+            raise TransportError(f"no source works, or storage works in fewer than {count} racks")
+        addresses = [node.address for node in sources]
+        ranges = [LogRange(slot, stream, extent.start_tick, extent.end_tick) for extent in extents]
+        request = CopyRanges(ranges, addresses, Priority.ESSENTIAL)
+        replicas = [node.replica for node in sources]
+        for node in copyset[len(sources) :]:
+            while (reply := await self._membership.call_member(node.name, request, DISK_CALL_TIMEOUT_S)).missing:
+                if not reply.copied_ticks:
+                    raise TransportError(f"{node.name} could not read {reply.missing[0]} from any source")
+            replicas.append(StorageReplica(node.name, reply.boot_id, node.rack))
+        holders = tuple(sorted(replicas))
+        self._progress.add_extents(slot, stream, [replace(extent, replicas=holders) for extent in extents])

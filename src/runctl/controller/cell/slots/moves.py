@@ -1,0 +1,108 @@
+"""The operators' `move` and `rebalance`."""
+
+import asyncio
+from collections.abc import Mapping
+
+from runctl.controller.cell.slots.leases import LeaseReconciler
+from runctl.controller.cell.slots.placement import place_slots, plan_rebalance
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Membership
+from runctl.model.health import format_names, format_slots
+from runctl.model.identifiers import SlotId
+from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
+from runctl.transport.connection import INTERNAL_ERROR, Connection, Router
+from runctl.transport.errors import RefusedError
+
+
+class MoveService:
+    def __init__(self, router: Router, table: SlotTable, membership: Membership, leases: LeaseReconciler) -> None:
+        self._table = table
+        self._membership = membership
+        self._leases = leases
+        # A retry must see the result of the request that it repeats.
+        self._lock = asyncio.Lock()
+        router.add(MoveSlots, self._move_slots)
+        router.add(RebalanceSlots, self._rebalance_slots)
+
+    def _find_server(self, slot: SlotId) -> str | None:
+        member = self._membership.find_writer_member(self._table.get_record(slot).owner)
+        return member.node.server.name if member else None
+
+    async def _move_slots(self, _: Connection, request: MoveSlots) -> SlotMoveList:
+        spec, target = self._membership.spec, request.target_server
+        if unknown_slots := [slot for slot in request.slots if slot not in spec.slots_by_id]:
+            raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
+        if target and target in spec.cells_by_server and target not in spec.servers_by_name:
+            raise RefusedError(
+                f"server {target} is in cell {spec.cells_by_server[target]}, and slots {format_slots(request.slots)} "
+                f"can move only within cell {self._membership.cell}: {format_names(list(spec.servers_by_name))}"
+            )
+        if target and (uncabled_slots := [slot for slot in request.slots if not spec.is_cabled(slot, target)]):
+            raise RefusedError(
+                f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"
+            )
+        async with self._lock:
+            planner = self._leases.get_planner()
+            finished_moves = self._find_finished_moves(request)
+            sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
+            loads = [
+                planner.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
+                for slot, source in sources.items()
+                if target is None or source != target
+            ]
+            candidates = [
+                process for process in planner.capacity.ledger.list_candidates() if target in (None, process.server)
+            ]
+            placement = place_slots(loads, candidates)
+            if unplaced := [load.slot for load in loads if load.slot not in placement]:
+                subject = f"server {target} is down, is draining or has no" if target else "no other server has"
+                raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
+            new_moves = await self._commit_moves(placement, request.operator)
+            return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
+
+    def _find_finished_moves(self, request: MoveSlots) -> dict[SlotId, SlotMove]:
+        """A grant compares the revision of the record that is read here, so each origin is moved at most once."""
+        moves = {}
+        for origin in request.origins:
+            record, server = self._table.get_record(origin.slot), self._find_server(origin.slot)
+            if record.epoch <= origin.epoch or server == origin.server:
+                continue
+            if server is None or request.target_server not in (None, server):
+                raise RefusedError(
+                    f"a failover or another command gave slot {origin.slot} a new lease (epoch {record.epoch}, server "
+                    f"{server}) after this request's first attempt; to move it again, use a new request ID"
+                )
+            moves[origin.slot] = SlotMove(origin.slot, origin.server, server, record.epoch)
+        return moves
+
+    async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
+        async with self._lock:
+            placement = self._plan_rebalance()
+            return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
+
+    def _plan_rebalance(self) -> dict[SlotId, str]:
+        """Move the slots on borrowed servers to the cell's own as far as they fit, and then balance those servers."""
+        candidates = self._leases.get_planner().capacity.list_measured_candidates()
+        home_servers = self._membership.home_spec.servers_by_name
+        home_processes = {process.node: process for process in candidates if process.server in home_servers}
+        loads = [load for process in candidates if process.node not in home_processes for load in process.slot_loads]
+        placement = place_slots(loads, [process for process in home_processes.values() if not process.is_in_backoff])
+        for load in loads:
+            if load.slot in placement:
+                home_processes[placement[load.slot]].slot_loads.append(load)
+        return placement | plan_rebalance(list(home_processes.values()))
+
+    async def _commit_moves(
+        self, placement: Mapping[SlotId, str], operator: str, resets_nodesets: bool = False
+    ) -> list[SlotMove]:
+        sources = {slot: self._find_server(slot) for slot in sorted(placement)}
+        await self._leases.move_slots(placement, operator, resets_nodesets)
+        moves = []
+        for slot, source in sources.items():
+            record, server = self._table.get_record(slot), self._find_server(slot)
+            if server and record.owner and record.owner.node == placement[slot]:
+                moves.append(SlotMove(slot, source, server, record.epoch))
+        if len(moves) < len(placement):
+            reason = f"etcd confirmed only {len(moves)} of {len(placement)} moves; see `runctl get slots`"
+            raise RefusedError(reason, INTERNAL_ERROR)
+        return moves

@@ -1,0 +1,241 @@
+"""What is saved: the committed logs, and on top of them what the writers have reported.
+
+A reported extent will be in the log (F1), so readers and commands need not wait for its commit.
+"""
+
+import asyncio
+import math
+from collections import defaultdict, deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Membership
+from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.model.blocks import LogId
+from runctl.model.extents import (
+    Extent,
+    accumulate_epochs,
+    clip_extents,
+    extend_extents,
+    select_extents,
+)
+from runctl.model.frontend_faults import FrontendFault
+from runctl.model.gaps import Gap, clip_gaps, merge_gaps
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.leases import SlotRecord, Writer, WriterRole
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
+from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
+from runctl.protocol.membership import NOT_ACTIVE
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+# A report that a peer relays is one interval late.
+REPORT_LIFETIME_INTERVALS = 2.5
+# These faults are in the front-end itself, so they also affect a standby that has not detected them yet.
+_SHARED_FAULTS = (FrontendFault.LINK_DOWN, FrontendFault.UNKNOWN_STREAM, FrontendFault.CLOCK_STOPPED)
+
+
+def _rank_progress(progress: SlotProgress, is_owner: bool) -> tuple[bool, bool]:
+    is_conclusive = progress.state is CaptureState.CAPTURING or (is_owner and progress.frontend_fault in _SHARED_FAULTS)
+    return is_conclusive, is_owner
+
+
+class WriterReport(NamedTuple):
+    message: ReportProgress
+    # When it arrived and when it was applied, on the observer's clock.
+    time: float
+    applied_time: float
+    slots: dict[SlotId, SlotProgress]
+
+    def get_epoch(self, slot: SlotId) -> Epoch:
+        return self.slots[slot].epoch if slot in self.slots else self.message.idle_epochs.get(slot, Epoch(0))
+
+
+class QueuedReport(NamedTuple):
+    message: ReportProgress
+    arrival_time: float
+    reply: asyncio.Future[None]
+
+
+class ProgressTable:
+    def __init__(self, table: SlotTable, membership: Membership, work: WorkQueue) -> None:
+        self._table = table
+        self._membership = membership
+        self._clock = membership.clock
+        self.work = work
+        self._queued_reports: deque[QueuedReport] = deque()
+        self._rates: dict[SlotId, float] = {}
+        self._state_change_times: dict[SlotId, float] = {}
+        self.extents: defaultdict[LogId, list[Extent]] = defaultdict(list)
+        self.losses: defaultdict[LogId, list[Gap]] = defaultdict(list)
+        # Each result of `list_unsaved_ranges`, after the two lists that it derives from.
+        self._unsaved_ranges: dict[LogId, tuple[list[TickRange], list[Extent], list[TickRange]]] = {}
+        # By node name: the slots that the writer owned and was capturing without a fault at its latest report.
+        self._confirmed_slots: dict[str, set[SlotId]] = {}
+        self.writer_reports: dict[str, WriterReport] = {}
+        # The latest report of the writer that saves each slot, and its time on the observer's clock.
+        self.reports: dict[SlotId, SlotProgress] = {}
+        self.report_times: dict[SlotId, float] = {}
+        # Each gets every new report, after `reports` has the entries that no other writer's take precedence over.
+        self.listeners: list[Callable[[ReportProgress], None]] = []
+        table.lease_listeners.append(self._withdraw_confirmation)
+        table.record_listeners.append(self._discard_final_ticks)
+
+    def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
+        self.extents[slot, stream] = extend_extents(self.extents[slot, stream], extents)
+
+    def list_extents(self, slot: SlotId, stream: Stream) -> list[Extent]:
+        """Return disjoint extents in order, with the epochs that readers show."""
+        state, committed = self._table.get_log_state(slot, stream), self._table.extents.list_values(slot, stream)
+        decided = subtract_ranges([(Tick(0), MAX_TICK)], self._table.list_uncommitted_ranges(slot, stream))
+        final = [extent for extent in committed if extent.start_tick < state.final_tick]
+        later = [*committed[len(final) :], *select_extents(self.extents[slot, stream], decided)]
+        return [*final, *accumulate_epochs(later, state.final_epoch)]
+
+    def list_unsaved_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        """Return the uncommitted ticks that no writer has reported as saved. The last range ends at MAX_TICK."""
+        uncommitted, extents = self._table.list_uncommitted_ranges(slot, stream), self.extents[slot, stream]
+        cached = self._unsaved_ranges.get((slot, stream))
+        if cached is None or cached[0] is not uncommitted or cached[1] is not extents:
+            unsaved = subtract_ranges(uncommitted, [(extent.start_tick, extent.end_tick) for extent in extents])
+            cached = self._unsaved_ranges[slot, stream] = uncommitted, extents, unsaved
+        return cached[2]
+
+    def get_saved_tick(self, slot: SlotId, stream: Stream) -> Tick:
+        """After a change of controller this is low until a writer has reported."""
+        return self.list_unsaved_ranges(slot, stream)[-1][0]
+
+    def get_rate(self, slot: SlotId) -> float:
+        return self._rates.get(slot, 0.0)
+
+    def get_expiry_time(self) -> float:
+        """Return the time before which a report no longer says what its writer is doing."""
+        applied_time = self._queued_reports[0].arrival_time if self._queued_reports else self._clock.time
+        return applied_time - REPORT_LIFETIME_INTERVALS * self._membership.timing.progress_interval_s
+
+    def find_report(self, writer: Writer | None) -> WriterReport | None:
+        report = self.writer_reports.get(writer.node) if writer else None
+        return report if report and report.message.writer == writer else None
+
+    def find_current_report(self, writer: Writer | None) -> WriterReport | None:
+        report = self.find_report(writer)
+        is_current = (
+            report and report.applied_time >= self.get_expiry_time() and not self._membership.has_exited(writer)
+        )
+        return report if is_current else None
+
+    def list_confirmed_slots(self) -> set[SlotId]:
+        """Return most of the slots whose state is CAPTURING, at a fraction of the cost of `get_state`."""
+        writers = [report.message.writer for report in self.writer_reports.values()]
+        return set().union(
+            *[self._confirmed_slots[writer.node] for writer in writers if self.find_current_report(writer)]
+        )
+
+    def find_slot_progress(self, slot: SlotId) -> SlotProgress | None:
+        """Return the slot's entry of `reports`, unless that has expired."""
+        return self.reports[slot] if self.report_times.get(slot, -math.inf) >= self.get_expiry_time() else None
+
+    def get_state(self, slot: SlotId) -> CaptureState:
+        record, progress, now = self._table.get_record(slot), self.find_slot_progress(slot), self._clock.time
+        if (owner := record.owner) is None:
+            return CaptureState.NO_CAPACITY if record.no_capacity_tick == MAX_TICK else CaptureState.UNOWNED
+        if progress is None:
+            member = self._membership.members.get(owner.node)
+            # Time enough to replace the owner has passed, so no process could.
+            is_overdue = (
+                member is None
+                or now - member.last_heartbeat_time > self._membership.timing.eviction_timeout_s + STALL_TIMEOUT_S
+            )
+            return CaptureState.UNOWNED if is_overdue else CaptureState.RECOVERING
+        if progress.state is CaptureState.CAPTURING:
+            report = self.find_current_report(owner)
+            is_settled = report and slot in report.slots and report.slots[slot] is progress
+            return CaptureState.CAPTURING if is_settled and progress.epoch == record.epoch else CaptureState.RECOVERING
+        # A writer with a new nodeset has yet to connect, which must not refuse a run.
+        is_recent = now - self._state_change_times[slot] < STALL_TIMEOUT_S
+        is_connecting = is_recent and progress.state is CaptureState.STORAGE_UNREACHABLE
+        return CaptureState.RECOVERING if is_connecting else progress.state
+
+    def handle_report(self, _: Connection, message: ReportProgress) -> asyncio.Future[None]:
+        """A writer awaits the reply before it sends another report, so a controller that is behind gets fewer."""
+        report = QueuedReport(message, self._clock.time, asyncio.get_running_loop().create_future())
+        self._queued_reports.append(report)
+        self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
+        return report.reply
+
+    def refuse_queued_reports(self, *_: object) -> None:
+        """The term has ended, and the writers must report to its successor without waiting for a timeout."""
+        while self._queued_reports:
+            self._queued_reports.popleft().reply.set_exception(RefusedError("the term has ended", NOT_ACTIVE))
+
+    def _apply_next_report(self, _key: None) -> None:
+        report = self._queued_reports.popleft()
+        if self._queued_reports:
+            self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
+        report.reply.set_result(None)
+        self._apply_report(report.message, report.arrival_time)
+
+    def _apply_report(self, message: ReportProgress, arrival_time: float) -> None:
+        previous = self.find_report(message.writer)
+        is_outdated = previous is not None and previous.message.sequence >= message.sequence
+        # Reports are cumulative. A slow controller gets each again through a peer, which must not slow it further.
+        known_slots = previous.slots if previous and is_outdated else ()
+        for progress in message.slots:
+            for log in progress.streams if progress.slot not in known_slots else ():
+                if log.extents and log.extents != self.extents[progress.slot, log.stream]:
+                    self.add_extents(progress.slot, log.stream, log.extents)
+                if log.losses:
+                    self.losses[progress.slot, log.stream] = merge_gaps(
+                        self.losses[progress.slot, log.stream] + log.losses
+                    )
+        if is_outdated or self._membership.has_exited(message.writer):
+            return
+        now = self._clock.time
+        self.writer_reports[message.writer.node] = WriterReport(
+            message, arrival_time, now, {progress.slot: progress for progress in message.slots}
+        )
+        confirmed = self._confirmed_slots[message.writer.node] = {
+            progress.slot
+            for progress in message.slots
+            if progress.state is CaptureState.CAPTURING and not progress.frontend_fault
+            if (lease := self._table.get_record(progress.slot).find_lease(WriterRole.OWNER))
+            and lease.epoch == progress.epoch
+        }
+        accepted = [
+            progress
+            for progress in message.slots
+            if progress.slot in confirmed or self._is_representative(message.writer, progress)
+        ]
+        for progress in accepted:
+            slot = progress.slot
+            if slot not in self.reports or self.reports[slot].state is not progress.state:
+                self._state_change_times[slot] = now
+            self.reports[slot], self.report_times[slot] = progress, now
+            self._rates[slot] = sum([log.bytes_per_s for log in progress.streams])
+        for listener in self.listeners:
+            listener(message)
+
+    def _is_representative(self, writer: Writer, progress: SlotProgress) -> bool:
+        """A slot is described by a writer that is capturing if there is one, and by its owner if that is no worse."""
+        leases = self._table.get_record(progress.slot).list_valid_leases()
+        is_owner = any(lease.role is WriterRole.OWNER and lease.writer == writer for lease in leases)
+        rank = _rank_progress(progress, is_owner)
+        for lease in leases if rank != (True, True) else ():
+            report = self.find_current_report(lease.writer) if lease.writer != writer else None
+            other = report.slots.get(progress.slot) if report else None
+            is_alive = report is not None and report.message.writer.node in self._membership.alive_nodes
+            if other and _rank_progress(other, lease.role is WriterRole.OWNER and is_alive) > rank:
+                return False
+        return is_owner or any(lease.writer == writer for lease in leases)
+
+    def _withdraw_confirmation(self, old: SlotRecord, _new: SlotRecord) -> None:
+        if old.owner and old.owner.node in self._confirmed_slots:
+            self._confirmed_slots[old.owner.node].discard(old.slot)
+
+    def _discard_final_ticks(self, _old: SlotRecord, record: SlotRecord) -> None:
+        for stream, state in record.logs.items():
+            log = record.slot, stream
+            self.extents[log] = clip_extents(self.extents[log], state.final_tick, MAX_TICK)
+            self.losses[log] = clip_gaps(self.losses[log], state.final_tick, MAX_TICK)

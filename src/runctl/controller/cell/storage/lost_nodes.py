@@ -1,0 +1,169 @@
+"""Applies `declare-lost` to committed extents. The log reconciler applies it to fences (F3)."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.cell.storage.inventory import InventoryTracker
+from runctl.controller.cell.storage.replication import StorageSnapshot
+from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.storage_nodes import count_writable_domains
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.store import Outcome
+from runctl.log.commit import limit_extent_changes
+from runctl.model.blocks import LogId
+from runctl.model.extents import (
+    Extent,
+    StorageReplica,
+    clip_extents,
+    list_extent_ranges,
+    replace_extents,
+    select_extents,
+)
+from runctl.model.gaps import Gap, GapReason
+from runctl.model.health import format_names, format_slots
+from runctl.model.identifiers import NodeKind, SlotId, Stream
+from runctl.model.leases import WriterRole
+from runctl.model.spec import parse_storage_node
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, intersect_ranges
+from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+# Returns the ticks of a range of one log that the archive holds, or None while that is not known.
+ArchiveLookup = Callable[[SlotId, Stream, TickRange], list[TickRange] | None]
+# Returns the slots with a lease, valid or retired, whose nodeset has a replica for which the argument is true.
+LeaseLookup = Callable[[Callable[[StorageReplica], bool]], set[SlotId]]
+
+
+@dataclass(eq=False)
+class LostNodeHandler:
+    _store: TermStore
+    _membership: Membership
+    _slots: SlotTable
+    _tracker: InventoryTracker
+    _list_archived_ranges: ArchiveLookup
+    _list_leased_slots: LeaseLookup
+
+    def __post_init__(self) -> None:
+        # The declared nodes that worked again at the latest pass, and whose losses are all recorded.
+        self._applied_declarations: set[str] = set()
+        self._store.mirror.get_view(DIRECTIVES).listeners.append(self._forget_ended_declarations)
+
+    def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
+        nodes = self._membership.spec.list_nodes(NodeKind.STORAGE)
+        names = [node.name for node in nodes if request.server in parse_storage_node(node.name)]
+        # A node that has left the configuration may still be listed in leases and extents.
+        slots = {name: self._list_affected_slots(name) for name in (*names, f"{NodeKind.STORAGE}-{request.server}")}
+        if lost_nodes := [name for name in slots if slots[name] or (name in names and not self._is_serving(name))]:
+            return LossEstimate(lost_nodes, sorted(set().union(*slots.values())))
+        if not names:
+            expected = format_names([node.disk_name for node in nodes])
+            raise RefusedError(
+                f"{request.server!r} is not a storage server or disk; expected one of {expected}", "not_found"
+            )
+        raise RefusedError(
+            f"the storage of {request.server} works, and none of its data is without a copy; "
+            f"to retire it, use `runctl drain {parse_storage_node(names[0])[0]}`"
+        )
+
+    def _list_affected_slots(self, node: str) -> set[SlotId]:
+        slots = {
+            slot
+            for (slot, _stream), parts in self._tracker.unsettled.items()
+            if any(part.is_unreadable and copy.replica.node == node for part in parts for copy in part.copies)
+        }
+        if not self._is_serving(node):
+            slots.update(self._list_undecided_slots(node))
+        return slots
+
+    async def apply_declarations(self, assessed_nodes: Sequence[str], expired_tick: Tick) -> None:
+        """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began.
+
+        Ticks from `expired_tick` on were then still in the ring. They are not lost while a writer may save them again.
+        """
+        lost_nodes = [node for node in assessed_nodes if node in self._store.directives.lost_nodes]
+        are_losses_recorded = lost_nodes and await self._record_losses(lost_nodes, expired_tick)
+        self._applied_declarations = set(filter(self._can_readmit, lost_nodes)) if are_losses_recorded else set()
+        self._forget_ended_declarations()
+
+    def list_readmissible_nodes(self) -> list[str]:
+        """Return the nodes whose declarations this cell no longer needs. The run controller ends them."""
+        membership = self._membership
+        return [
+            node
+            for node in self._store.directives.lost_nodes
+            if (node in membership.cluster_spec.nodes_by_name and node not in membership.members)
+            or (node in self._applied_declarations and self._can_readmit(node))
+        ]
+
+    def _forget_ended_declarations(self, *_: object) -> None:
+        """If a node is declared lost a second time, its losses must be recorded again."""
+        self._applied_declarations.intersection_update(self._store.directives.lost_nodes)
+
+    async def _record_losses(self, lost_nodes: list[str], expired_tick: Tick) -> bool:
+        """Return whether every loss was in the loss index already."""
+        lost_extents: dict[LogId, list[Extent]] = {}
+        for log, parts in self._tracker.unsettled.items():
+            lost = [extent for part in parts if part.is_lost(lost_nodes) for extent in part.extents]
+            archived = self._list_archived_ranges(*log, (MIN_TICK, MAX_TICK)) if lost else []
+            if lost := select_extents(lost, archived or []):
+                lost_extents[log] = lost
+        snapshot = self._tracker.snapshot
+        results = await asyncio.gather(
+            *(
+                self._commit_losses(log, clip_extents(lost, MIN_TICK, expired_tick), snapshot)
+                for log, lost in lost_extents.items()
+            )
+        )
+        if slots := sorted({slot for (slot, _), is_applied in zip(lost_extents, results, strict=True) if is_applied}):
+            message = f"saved data of slots {format_slots(slots)} was lost with {format_names(lost_nodes)}"
+            self._store.record_event("storage_lost", message, slots=tuple(slots))
+        return not lost_extents
+
+    async def _commit_losses(self, log: LogId, lost: list[Extent], snapshot: StorageSnapshot) -> bool:
+        """Replace `lost` with gaps, in bounded commits. Return whether any was applied; the next pass does the rest.
+
+        It stops when `snapshot` is outdated, because a node that has returned meanwhile may hold the remaining ticks.
+        """
+        slot, stream = log
+        table, has_applied = self._slots, False
+        while lost and self._tracker.snapshot is snapshot and not table.is_busy(slot):
+            committed = table.extents.list_values(slot, stream)
+            included = limit_extent_changes(committed, lost)
+            ranges, lost = list_extent_ranges(included), lost[len(included) :]
+            # The catalogue may not be loaded yet, or may have gained a file with some of these ticks.
+            archived = self._list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK))
+            if archived is None or intersect_ranges(ranges, archived):
+                break
+            gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in ranges]
+            extents = replace_extents(committed, ranges, [])
+            if (
+                await table.commit_change(table.get_record(slot), {stream: extents}, {stream: gaps})
+                is not Outcome.APPLIED
+            ):
+                break
+            has_applied = True
+        return has_applied
+
+    def _is_serving(self, node: str) -> bool:
+        member = self._membership.members.get(node)
+        return member is not None and member.is_serving_storage
+
+    def _list_undecided_slots(self, node: str) -> list[SlotId]:
+        return [
+            slot
+            for slot in self._list_leased_slots(lambda replica: replica.node == node)
+            for lease in self._slots.get_record(slot).leases
+            if lease.role is WriterRole.RETIRED and any(replica.node == node for replica in lease.nodeset)
+        ]
+
+    def _can_readmit(self, node: str) -> bool:
+        copies = [copy for parts in self._tracker.unsettled.values() for part in parts for copy in part.copies]
+        if not self._is_serving(node) or any(copy.is_held is None for copy in copies if copy.replica.node == node):
+            return False
+        # With too few other nodes, what a fence has found cannot be copied (F7), so its lease would never be decided.
+        is_needed = count_writable_domains(self._tracker.snapshot.nodes.values()) < self._membership.spec.replica_count
+        return is_needed or not self._list_undecided_slots(node)

@@ -1,0 +1,158 @@
+"""Brings the catalogue and the archivers' disks into agreement, one file at a time.
+
+A published file is deleted only if it is released, withdrawn, damaged or surplus. One that the catalogue lacks, as
+after a restore of etcd, is added to the catalogue.
+"""
+
+import asyncio
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.archive_planning import collect_log_ranges
+from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
+from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import TRIMS, parse_log_key
+from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
+from runctl.model.blocks import LogId
+from runctl.model.formatting import format_count
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import MIN_TICK, Tick, clip_ranges
+from runctl.protocol.archive import CopyState
+
+# For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
+ABSENCE_TOLERANCE_S = 300.0
+_FILES_PER_STEP = 50
+
+
+@dataclass(eq=False)
+class CopyReconciler:
+    _store: TermStore
+    _membership: Membership
+    _catalogue: Catalogue
+    _pool: ArchiverPool
+
+    def __post_init__(self) -> None:
+        self.trimmed_ticks: dict[LogId, Tick] = {}
+        # The stored files that need another copy.
+        self.underreplicated_files: list[ArchiveFile] = []
+        # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
+        self.at_risk_files: list[ArchiveFile] = []
+        trims = self._store.mirror.get_view(TRIMS)
+        trims.listeners.append(self._record_trim)
+        for key, tick in trims.values.items():
+            self._record_trim(key, None, tick)
+
+    def is_protected(self, file: ArchiveFile) -> bool:
+        """Return whether the ticks of `file` may be trimmed underground."""
+        if file.state is not FileState.STORED:
+            return file.state is FileState.RELEASED
+        return sum(view.is_current for view in self._pool.list_holders(file)) >= self._membership.spec.replica_count
+
+    def has_no_usable_copy(self, file: ArchiveFile) -> bool:
+        views = self._pool.views.values()
+        for view in filter(_is_expected_back, views):
+            copy = view.copies.get(file.name)
+            if view.report is None or view.has_intact_copy(file) or (copy and copy.state is CopyState.STAGED):
+                return False
+        # With every archiver silent, the link is down and the file is not lost.
+        return any(view.is_current for view in views) or not self._membership.list_members(NodeKind.ARCHIVER)
+
+    async def reconcile_copies(self) -> None:
+        underreplicated_files: list[ArchiveFile] = []
+        for index, name in enumerate(sorted(self._catalogue.unsettled_names)):
+            self._catalogue.unsettled_names.discard(name)
+            holders = [view for view in self._pool.views.values() if name in view.copies]
+            if holders and name not in self._catalogue.files:
+                await self._catalogue_file(name, holders)
+                holders = [view for view in holders if name in view.copies]
+            file = self._catalogue.files.get(name)
+            if file and file.state is FileState.STORED:
+                if self._reconcile_stored_file(file, holders) and not await self._withdraw_if_lost(file):
+                    underreplicated_files.append(file)
+            elif file:
+                await self._remove_file(file, holders)
+            if index % _FILES_PER_STEP == 0:
+                await asyncio.sleep(0)
+        self.underreplicated_files = underreplicated_files
+        self.at_risk_files = list(filter(self._is_at_risk, underreplicated_files))
+
+    def _is_at_risk(self, file: ArchiveFile) -> bool:
+        if file.name in self._catalogue.untrimmed_files:
+            return self.has_no_usable_copy(file) and self.is_partly_trimmed(file)
+        return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._membership.spec.replica_count
+
+    def list_drain_blockers(self, server: str) -> Iterator[str]:
+        draining_servers = self._store.directives.draining_servers
+        views = self._pool.views.values()
+        remaining = [view for view in views if view.is_current and view.member.node.server.name not in draining_servers]
+        for view in views:
+            if view.member.node.server.name == server:
+                files = [file for file in self._catalogue.files.values() if file.state is FileState.STORED]
+                files = [file for file in files if not any(other.has_intact_copy(file) for other in remaining)]
+                if count := sum(view.has_intact_copy(file) and self.is_partly_trimmed(file) for file in files):
+                    yield f"it holds the only copy of {format_count(count, 'archive file')}"
+
+    async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
+        file = holders[0].copies[name].file
+        if all(view.copies[name].state is CopyState.STAGED for view in holders) and self._overlaps_archive(file):
+            for view in holders:
+                view.add_order(view.delete_names, name)
+        else:
+            await self._catalogue.commit_files({name: file})
+
+    def _overlaps_archive(self, file: ArchiveFile) -> bool:
+        archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
+        return self.is_partly_trimmed(file) or any(
+            clip_ranges(archived.get((slot, stream), ()), start_tick, end_tick)
+            for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges)
+        )
+
+    def is_partly_trimmed(self, file: ArchiveFile) -> bool:
+        ranges = iterate_log_ranges(file.stream, file.ranges)
+        return any(start < self.trimmed_ticks.get((slot, stream), MIN_TICK) for slot, stream, start, _ in ranges)
+
+    def _reconcile_stored_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> bool:
+        """Publish staged copies and delete needless ones. Return whether `file` needs another copy."""
+        replica_count = self._membership.spec.replica_count
+        intact = [view for view in holders if view.has_intact_copy(file) and not view.is_draining]
+        current = sorted((view for view in intact if view.is_current), key=lambda view: view.member.node.name)
+        staged = [view for view in holders if view.is_current and view.copies[file.name].state is CopyState.STAGED]
+        if len(current) >= replica_count:
+            for view in holders:
+                if view not in current[:replica_count]:
+                    view.add_order(view.delete_names, file.name)
+            return False
+        self._catalogue.unsettled_names.add(file.name)
+        for view in staged:
+            view.add_order(view.publish_names, file.name)
+        return len(staged) + sum(map(_is_expected_back, intact)) < replica_count
+
+    async def _withdraw_if_lost(self, file: ArchiveFile) -> bool:
+        """Have the ticks of a file that has no copy archived again, if the storage nodes still hold them all."""
+        if not self.has_no_usable_copy(file) or self.is_partly_trimmed(file):
+            return False
+        await self._catalogue.commit_files({file.name: replace(file, state=FileState.WITHDRAWN)})
+        self._store.record_event("file_withdrawn", f"{file.name} has no intact copy, so its data is archived again")
+        return True
+
+    async def _remove_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> None:
+        is_released = file.state is FileState.RELEASED
+        for view in holders:
+            view.add_order(view.release_names if is_released else view.delete_names, file.name)
+        # Without its entry, the untrimmed ticks of a released file would be archived again.
+        is_needed = is_released and file.name in self._catalogue.untrimmed_files
+        if holders or is_needed or not self._pool.has_all_inventories():
+            self._catalogue.unsettled_names.add(file.name)
+        else:
+            await self._catalogue.commit_files({file.name: None})
+
+    def _record_trim(self, key: str, _old: Tick | None, tick: Tick | None) -> None:
+        self.trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
+
+
+def _is_expected_back(view: ArchiverView) -> bool:
+    return view.is_current or asyncio.get_running_loop().time() - view.last_heartbeat_time < ABSENCE_TOLERANCE_S

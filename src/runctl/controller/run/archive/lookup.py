@@ -1,0 +1,96 @@
+"""Finds archive files and their copies, by tick, name, run or dump."""
+
+import zlib
+from dataclasses import dataclass
+
+from runctl.controller.archive_planning import Span, list_overlapping_spans
+from runctl.controller.run.archive.archivers import ArchiverPool
+from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.losses import ArchiveLossRecorder
+from runctl.controller.span_history import SpanHistory
+from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.etcd.store import StoreUnavailableError
+from runctl.model.archive import ArchiveFile, FileState
+from runctl.protocol.archive import (
+    CopyLocation,
+    FileLocation,
+    FileLocationList,
+    FileSelection,
+    GetArchiveFiles,
+    LocateArchivedTick,
+    TickLocation,
+)
+from runctl.runs.tables import DUMPS, RUNS
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
+
+_PAGE_SIZE = 500
+
+
+@dataclass(eq=False)
+class FileLookup:
+    catalogue: Catalogue
+    history: SpanHistory
+    _pool: ArchiverPool
+    _losses: ArchiveLossRecorder
+    _work: WorkQueue
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(LocateArchivedTick, self._locate_tick)
+        router.add(GetArchiveFiles, self._list_files)
+
+    async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
+        await self.catalogue.loaded.wait()
+        file, next_tick = self.catalogue.locate_tick(request.slot, request.stream, request.tick)
+        next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick)
+        return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss)
+
+    async def _list_files(self, _: Connection, request: GetArchiveFiles) -> FileLocationList:
+        await self.catalogue.loaded.wait()
+        files = await self.select_files(request.selection) if request.selection else self.catalogue.files
+        names = sorted(
+            name for name, file in files.items() if name > request.after_name and file.state is FileState.STORED
+        )
+        return FileLocationList([self._locate_file(files[name]) for name in names[:_PAGE_SIZE]])
+
+    def _locate_file(self, file: ArchiveFile) -> FileLocation:
+        copies = []
+        for view in self._pool.list_holders(file):
+            assert view.report
+            node = view.member.node
+            copies.append(
+                CopyLocation(node.server.name, node.address, f"{view.report.directory}/{file.name}", view.is_current)
+            )
+        # Readers try the first copy first, so the order spreads the files over their holders.
+        first_index = zlib.crc32(file.name.encode()) % max(1, len(copies))
+        return FileLocation(file, copies[first_index:] + copies[:first_index])
+
+    async def select_spans(self, selection: FileSelection) -> list[Span]:
+        records = [("run", number, RUNS.build_key(number)) for number in sorted(set(selection.run_numbers))]
+        records += [("dump", number, DUMPS.build_key(number)) for number in sorted(set(selection.dump_numbers))]
+        try:
+            await self.history.refresh_spans()
+        except StoreUnavailableError as error:
+            raise RefusedError(f"cannot read the run records from etcd: {error}", "unavailable") from error
+        selected: list[Span] = []
+        for kind, number, key in records:
+            spans = self.history.get_spans(key)
+            if spans is None:
+                raise RefusedError(f"there is no {kind} {number}; see `runctl get {kind}s`", "not_found")
+            selected += spans
+        return selected
+
+    async def select_files(self, selection: FileSelection) -> dict[str, ArchiveFile]:
+        spans = await self.select_spans(selection)
+        files = self.catalogue.files
+        for name in selection.names:
+            if name not in files:
+                raise RefusedError(f"the catalogue has no file {name[:200]!r}; see `runctl get files`", "not_found")
+        selected = {name: files[name] for name in selection.names}
+
+        def select_if_overlapping(name: str) -> None:
+            if name in files and list_overlapping_spans(files[name], spans):
+                selected[name] = files[name]
+
+        await self._work.run_for_keys(select_if_overlapping, files if spans else (), WorkPriority.ARCHIVE)
+        return selected

@@ -1,0 +1,211 @@
+"""Archives saved data at the surface, and trims it underground.
+
+Invariant: a log's trimmed tick passes only ticks that are in a catalogued file, which either has verified copies on
+`replica_count` archivers that are answering, or was released by an operator. Only ticks before the log's final tick
+are archived (F8).
+"""
+
+import asyncio
+import contextlib
+import functools
+import math
+from dataclasses import dataclass
+
+from msgspec.structs import astuple
+
+from runctl.controller.disk_health import classify_disk
+from runctl.controller.run.archive.archivers import ArchiverPool
+from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.copies import CopyReconciler
+from runctl.controller.run.archive.health import ArchiveHealth
+from runctl.controller.run.archive.lookup import FileLookup
+from runctl.controller.run.archive.losses import ArchiveLossRecorder
+from runctl.controller.run.archive.requests import ReleaseService
+from runctl.controller.run.archive.tasks import TaskAssigner
+from runctl.controller.run.cells import CellMonitor
+from runctl.controller.servers.membership import Membership
+from runctl.controller.span_history import KEYS_PER_TRANSACTION, SpanHistory
+from runctl.controller.term_store import TermStore
+from runctl.controller.watchdog import Watchdog
+from runctl.controller.work_queue import WorkQueue
+from runctl.etcd.keys import DIRECTIVES, TRIMS
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.frontend.clock import DetectorClock
+from runctl.model.blocks import LogId
+from runctl.model.identifiers import CellId, NodeKind, Stream
+from runctl.model.slot_ranges import SlotRanges, expand_slots
+from runctl.model.ticks import MIN_TICK, Tick
+from runctl.protocol.archive import PlanArchive, WriteTask, list_stream_ranges
+from runctl.protocol.maintenance import DiskState
+from runctl.protocol.membership import StorageReport
+from runctl.transport.connection import Router
+from runctl.transport.errors import TransportError
+
+# A new controller first deals with the failure that made it active.
+_START_DELAY_S = 1.0
+_PASS_INTERVAL_S = 1.0
+# Planning is the least urgent work of a cell, so it waits for a failover.
+_PLAN_TIMEOUT_S = 5.0
+# The first pass examines the whole catalogue.
+_PASS_TIMEOUT_S = 600.0
+# A file is at most this fraction of the underground's or one archiver's capacity, so small disks are freed in time.
+_CAPACITY_FRACTION_PER_FILE = 1 / 32
+_MIN_FILE_BYTES = 2**18
+# The archivers' joint write rate per copy, as a multiple of the capture rate and at least.
+_RATE_FACTOR, _MIN_BYTES_PER_S = 1.5, 50e6
+_DUMP_RATE_FACTOR, _DUMP_MIN_BYTES_PER_S = 0.05, 5e6
+# Each archiver's copy rate while files are at risk. A copy uses neither the storage nodes nor the surface link.
+_REPAIR_BYTES_PER_S = 500e6
+_LOW_SPACE_STATES = (DiskState.FILLING, DiskState.RESERVE, DiskState.FULL)
+
+
+@dataclass(eq=False)
+class ArchiveReconciler:
+    _store: TermStore
+    _membership: Membership
+    _cells: CellMonitor
+    _clock: DetectorClock
+    _router: Router
+    _watchdog: Watchdog
+    _work: WorkQueue
+    # It holds ARCHIVE_LOSSES.
+    _loss_mirror: Mirror
+
+    def __post_init__(self) -> None:
+        store, membership, cells = self._store, self._membership, self._cells
+        self._catalogue = Catalogue(store)
+        self._history = SpanHistory(store.mirror)
+        self._pool = ArchiverPool(store, membership, cells, self._catalogue.unsettled_names)
+        self.copies = CopyReconciler(store, membership, self._catalogue, self._pool)
+        self._assigner = TaskAssigner(self._pool, store.term)
+        self.health = ArchiveHealth(store, membership, cells, self._pool, self.copies)
+        self._losses = ArchiveLossRecorder(
+            store, self._catalogue, self._pool, self.copies, self._work, self._loss_mirror
+        )
+        lookup = FileLookup(self._catalogue, self._history, self._pool, self._losses, self._work)
+        lookup.add_handlers(self._router)
+        ReleaseService(store, membership, cells, self._clock, lookup, self._losses).add_handlers(self._router)
+
+    async def run(self) -> None:
+        await asyncio.sleep(_START_DELAY_S)
+        await self._catalogue.load_files()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._pool.run())
+            await self._reconcile_forever()
+
+    async def _reconcile_forever(self) -> None:
+        loop = asyncio.get_running_loop()
+        next_planning_time = 0.0
+        while True:
+            await self._pool.changed.wait(_PASS_INTERVAL_S)
+            with (
+                contextlib.suppress(StoreUnavailableError),
+                self._watchdog.monitor_pass("archive", _PASS_TIMEOUT_S),
+            ):
+                async with self._catalogue.lock:
+                    await self._history.refresh_spans()
+                    await self.copies.reconcile_copies()
+                    await self._losses.reconcile_losses()
+                    # An archiver that has finished takes the next planned file, so only the last one needs a new plan.
+                    if loop.time() >= next_planning_time or not self._assigner.planned_files:
+                        next_planning_time = loop.time() + _PASS_INTERVAL_S
+                        await self._commit_trims(await self._plan_files())
+                        self._forget_trimmed_files()
+                        self._pool.max_bytes_per_s = self._compute_rate_limit()
+                        self._assigner.is_repair_first = not self._is_underground_filling()
+                    self._pool.min_copy_bytes_per_s = self._compute_repair_rate()
+                    self._assigner.assign_tasks(
+                        self.copies.underreplicated_files, self.copies.at_risk_files, self._compute_file_bytes()
+                    )
+
+    async def _plan_files(self) -> dict[LogId, Tick]:
+        """Have the cells plan the next files, and return the logs' new trimmed ticks."""
+        request, plans = self._build_plan_request(), []
+
+        async def fetch_plan(cell: CellId) -> None:
+            with contextlib.suppress(TransportError):
+                plan = await self._cells.client.call_cell(cell, request, _PLAN_TIMEOUT_S)
+                plans.append(plan)
+                self.health.set_backlog(cell, plan.backlog_bytes, plan.backlog_age_ticks)
+
+        summaries = self._cells.list_current_summaries()
+        await asyncio.gather(*(fetch_plan(cell) for cell, summary in summaries.items() if summary.is_reconciling))
+        files = [file for plan in plans for file in plan.files]
+        self._assigner.planned_files = sorted(files, key=lambda file: (not file.key.dump_numbers, file.key.stop_tick))
+        return {(slot, stream): tick for plan in plans for slot, stream, tick in map(astuple, plan.trims)}
+
+    def _build_plan_request(self) -> PlanArchive:
+        catalogue, views = self._catalogue, self._pool.views.values()
+        new_names = catalogue.unsettled_names - catalogue.files.keys()
+        staged = [view.copies[name].file for name in new_names for view in views if name in view.copies]
+        tasks = [view.task for view in views if isinstance(view.task, WriteTask)]
+        return PlanArchive(
+            trims_revision=catalogue.get_trims_revision(),
+            directives_revision=self._store.mirror.get_view(DIRECTIVES).get_revision(),
+            catalogued=list_stream_ranges(catalogue.list_untrimmed_files()),
+            protected=list_stream_ranges(
+                file for file in catalogue.untrimmed_files.values() if self.copies.is_protected(file)
+            ),
+            unfinished=list_stream_ranges([*staged, *tasks]),
+            file_bytes=self._compute_file_bytes(),
+            archiver_count=sum(view.is_current and not view.is_draining for view in views),
+        )
+
+    async def _commit_trims(self, trims: dict[LogId, Tick]) -> None:
+        revisions = self._store.mirror.get_view(TRIMS).revisions
+        logs = sorted(trims)
+        for index in range(0, len(logs), KEYS_PER_TRANSACTION):
+            puts = {
+                TRIMS.build_key(*log): TRIMS.encode(trims[log])
+                for log in logs[index : index + KEYS_PER_TRANSACTION]
+                if trims[log] > self.copies.trimmed_ticks.get(log, MIN_TICK)
+            }
+            compares = {key: revisions.get(key, ABSENT_REVISION) for key in puts}
+            if puts and (await self._store.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
+                return
+
+    def _forget_trimmed_files(self) -> None:
+        @functools.cache
+        def get_lowest_trim(stream: Stream, slot_ranges: SlotRanges) -> Tick:
+            return min(self.copies.trimmed_ticks.get((slot, stream), MIN_TICK) for slot in expand_slots(slot_ranges))
+
+        for file in list(self._catalogue.untrimmed_files.values()):
+            if all(
+                file_range.end_tick <= get_lowest_trim(file.stream, file_range.slot_ranges)
+                for file_range in file.ranges
+            ):
+                del self._catalogue.untrimmed_files[file.name]
+
+    def _list_storage_reports(self) -> list[StorageReport]:
+        members = self._membership.list_members(NodeKind.STORAGE)
+        return [member.storage_report for member in members if member.storage_report and member.is_serving_storage]
+
+    def _compute_file_bytes(self) -> float:
+        spec = self._membership.spec
+        underground_bytes = sum(report.capacity_bytes for report in self._list_storage_reports()) / spec.replica_count
+        capacities = [view.member.node.server.disk_capacity_bytes for view in self._pool.views.values()]
+        capacity_bytes = min(filter(None, [underground_bytes, *capacities]), default=math.inf)
+        return min(spec.archive.file_bytes, max(_MIN_FILE_BYTES, capacity_bytes * _CAPACITY_FRACTION_PER_FILE))
+
+    def _is_yielding_to_dump(self) -> bool:
+        """Archiving yields to a dump, unless the dump needs the space that archiving frees."""
+        has_room = all(report.free_bytes > 2 * report.dump_reserve_bytes for report in self._list_storage_reports())
+        return self._history.is_dump_capturing() and has_room
+
+    def _is_underground_filling(self) -> bool:
+        members = self._membership.list_members(NodeKind.STORAGE)
+        return any(
+            classify_disk(self._membership, self._store.directives, member) in _LOW_SPACE_STATES for member in members
+        )
+
+    def _compute_repair_rate(self) -> float:
+        is_limited = self._membership.spec.archive.max_bytes_per_s or self._history.is_dump_capturing()
+        return _REPAIR_BYTES_PER_S if self.copies.at_risk_files and not is_limited else 0.0
+
+    def _compute_rate_limit(self) -> float:
+        capture_rate = self._cells.sum_capture_rates()
+        if self._is_yielding_to_dump():
+            return self._membership.spec.replica_count * max(_DUMP_MIN_BYTES_PER_S, _DUMP_RATE_FACTOR * capture_rate)
+        rate = self._membership.spec.archive.max_bytes_per_s or max(_MIN_BYTES_PER_S, _RATE_FACTOR * capture_rate)
+        return self._membership.spec.replica_count * rate

@@ -1,0 +1,154 @@
+"""Releases archive files, and records their off-site copies."""
+
+import asyncio
+import math
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.archive_planning import Span, list_overlapping_spans
+from runctl.controller.run.archive.lookup import FileLookup
+from runctl.controller.run.archive.losses import ArchiveLossRecorder
+from runctl.controller.run.cells import CellMonitor
+from runctl.controller.servers.membership import Membership
+from runctl.controller.span_history import KEYS_PER_TRANSACTION
+from runctl.controller.term_store import TermStore
+from runctl.frontend.clock import DetectorClock
+from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
+from runctl.model.health import format_names
+from runctl.model.schedule import compute_max_lookback_s
+from runctl.model.spec import FIRST_CELL
+from runctl.model.ticks import to_seconds
+from runctl.protocol.archive import (
+    CheckArchived,
+    FileSelection,
+    MarkedFiles,
+    MarkFilesCopied,
+    ReleaseArchiveFiles,
+    ReleasedFiles,
+    list_stream_ranges,
+)
+from runctl.runs.tables import DUMPS, RUNS
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
+
+
+@dataclass(eq=False)
+class ReleaseService:
+    _store: TermStore
+    _membership: Membership
+    _cells: CellMonitor
+    _clock: DetectorClock
+    _lookup: FileLookup
+    _losses: ArchiveLossRecorder
+
+    def __post_init__(self) -> None:
+        self._catalogue, self._history = self._lookup.catalogue, self._lookup.history
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(ReleaseArchiveFiles, self._release_files)
+        router.add(MarkFilesCopied, self._mark_files_copied)
+
+    async def _select_files_to_change(self, selection: FileSelection) -> list[ArchiveFile]:
+        """Call this with the catalogue's lock."""
+        spans = await self._lookup.select_spans(selection)
+        for span in spans:
+            await self._check_archived(span)
+        return [file for _, file in sorted((await self._lookup.select_files(selection)).items())]
+
+    async def _wait_until_writable(self) -> None:
+        await self._catalogue.loaded.wait()
+        if not self._store.is_reachable:
+            raise RefusedError(
+                "etcd has no quorum, so the file catalogue cannot change; try again later", "unavailable"
+            )
+
+    async def _iterate_committed_names(self, files: list[ArchiveFile]) -> AsyncIterator[str]:
+        """Commit `files`, and yield the names in each transaction as text."""
+        for index in range(0, len(files), KEYS_PER_TRANSACTION):
+            batch = {file.name: file for file in files[index : index + KEYS_PER_TRANSACTION]}
+            await self._catalogue.commit_files(batch)
+            yield ", ".join(batch)
+
+    async def _mark_files_copied(self, _: Connection, request: MarkFilesCopied) -> MarkedFiles:
+        await self._wait_until_writable()
+        async with self._catalogue.lock:
+            selected = await self._select_files_to_change(request.selection)
+            files = [replace(file, offsite_copy=request.copy) for file in selected if file.state is FileState.STORED]
+            async for names in self._iterate_committed_names(files):
+                message = f"{names} copied to {request.copy.location}"
+                self._store.record_event("files_copied", message, actor=request.copy.operator)
+            return MarkedFiles([file.name for file in files])
+
+    async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
+        await self._wait_until_writable()
+        async with self._catalogue.lock:
+            result = ReleasedFiles([], {})
+            uncopied_names = []
+            for file in await self._select_files_to_change(request.selection):
+                spans = list_overlapping_spans(file, self._history.spans)
+                reason = _describe_unselected_span(file, spans, request.selection)
+                if not reason and self._lacks_offsite_copy(file, spans):
+                    uncopied_names.append(file.name)
+                if reason := reason or self._describe_lookback_hold(file):
+                    result.kept[file.name] = reason
+                elif file.state is not FileState.WITHDRAWN:
+                    result.released.append(replace(file, state=self._losses.choose_release_state(file.name)))
+                await asyncio.sleep(0)
+            if uncopied_names and not request.is_forced:
+                raise RefusedError(
+                    f"no off-site copy is recorded of the real dump data in {format_names(uncopied_names)}; "
+                    "use `runctl download` and `runctl mark-copied`, or --force to delete the only copies"
+                )
+            note = " (forced, without a recorded off-site copy)" if uncopied_names else ""
+            async for names in self._iterate_committed_names([] if request.is_dry_run else result.released):
+                message = f"released {names}: {request.reason}{note}"
+                self._store.record_event("files_released", message, actor=request.operator)
+            return result
+
+    def _lacks_offsite_copy(self, file: ArchiveFile, spans: list[Span]) -> bool:
+        """A dump without a record, as after the restore of an older backup, counts as real."""
+        has_real_dump = any(span.is_dump and not span.is_drill for span in spans) or any(
+            self._history.get_spans(DUMPS.build_key(number)) is None for number in file.dump_numbers
+        )
+        return has_real_dump and file.state is FileState.STORED and file.offsite_copy is None
+
+    async def _check_archived(self, span: Span) -> None:
+        """Refuse to release a run or dump to which files will still be added."""
+        label = _describe_span(span)
+        if (
+            DUMPS.build_key(span.number) if span.is_dump else RUNS.build_key(span.number)
+        ) in self._history.unsettled_keys:
+            raise RefusedError(f"{label} has not ended, or has pending ticks; wait, or give its files by name")
+        request = CheckArchived(
+            label=label,
+            slots=span.slots,
+            stream=span.stream,
+            start_tick=span.start_tick,
+            stop_tick=span.stop_tick,
+            trims_revision=self._catalogue.get_trims_revision(),
+            catalogued=list_stream_ranges(self._catalogue.list_untrimmed_files()),
+        )
+        for cell in sorted({self._membership.spec.cells_by_slot.get(slot, FIRST_CELL) for slot in span.slots}):
+            await self._cells.call_cell(cell, request)
+
+    def _describe_lookback_hold(self, file: ArchiveFile) -> str:
+        spec = self._membership.spec
+        present_tick = self._clock.get_confirmed_tick() or file.stop_tick
+        remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.stop_tick)
+        slots = (spec.slots_by_id.get(log_range.slot) for log_range in iterate_log_ranges(file.stream, file.ranges))
+        if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):
+            return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
+        return ""
+
+
+def _describe_unselected_span(file: ArchiveFile, spans: list[Span], selection: FileSelection) -> str:
+    for span in () if file.name in selection.names else spans:
+        if span.number not in (selection.dump_numbers if span.is_dump else selection.run_numbers):
+            return f"it also holds {_describe_span(span)}; release both together, or release it by name"
+    return ""
+
+
+def _describe_span(span: Span) -> str:
+    return f"{'dump' if span.is_dump else 'run'} {span.number}"

@@ -1,0 +1,99 @@
+"""Gives idle archivers their next task.
+
+Files at risk come first, because all other data still has its copies underground. Then dumps come before runs, and a
+missing copy before a new file.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Hashable
+
+from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
+from runctl.model.archive import ArchiveFile
+from runctl.model.slot_ranges import expand_slots
+from runctl.protocol.archive import CopyState, CopyTask, PlannedFile, WriteTask
+
+_RETRY_DELAY_S = 3.0
+# A file may exceed its task's `max_bytes` by one read, and by the HDF5 metadata of its logs.
+_READ_MARGIN_BYTES = 9 * 2**18
+_METADATA_BYTES_PER_LOG = 4096
+# Sizes are estimated from rates, so a file may grow to this multiple of the intended size.
+_MAX_SIZE_FACTOR = 4
+
+
+class TaskAssigner:
+    def __init__(self, pool: ArchiverPool, term: int) -> None:
+        self._pool = pool
+        self._term = term
+        self._sequence_numbers = itertools.count(1)
+        # Work that is offered again soon after its assignment has failed, and must not displace the rest.
+        self._retry_times: dict[Hashable, float] = {}
+        self.planned_files: list[PlannedFile] = []
+        # If False, files at risk come last: repairing them frees no underground space, and can take hours.
+        self.is_repair_first = True
+
+    def assign_tasks(
+        self, underreplicated_files: list[ArchiveFile], at_risk_files: list[ArchiveFile], file_bytes: float
+    ) -> None:
+        now = asyncio.get_running_loop().time()
+        self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
+        idle = [view for view in self._pool.views.values() if view.is_current and not (view.task or view.is_draining)]
+        idle.sort(key=lambda view: (view.has_failed_recently, -view.free_bytes, view.member.node.name))
+        work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
+        at_risk_names = {file.name for file in at_risk_files}
+        work.sort(key=lambda file: self._compute_sort_key(file, at_risk_names))
+        for file in work:
+            key = (file.key.stream, file.ranges) if isinstance(file, PlannedFile) else file.name
+            if not idle:
+                return
+            if key in self._retry_times:
+                continue
+            if (
+                view := self._assign_write(file, idle, file_bytes)
+                if isinstance(file, PlannedFile)
+                else self._assign_copy(file, idle)
+            ):
+                idle.remove(view)
+                self._retry_times[key] = now + _RETRY_DELAY_S
+
+    def _compute_sort_key(self, file: ArchiveFile | PlannedFile, at_risk_names: set[str]) -> tuple[bool, bool]:
+        is_repair = isinstance(file, ArchiveFile) and file.name in at_risk_names
+        dump_numbers = (file.key if isinstance(file, PlannedFile) else file).dump_numbers
+        return is_repair != self.is_repair_first, not dump_numbers
+
+    def _assign_write(self, planned: PlannedFile, idle: list[ArchiverView], file_bytes: float) -> ArchiverView | None:
+        view = idle[0]
+        log_count = sum(len(expand_slots(file_range.slot_ranges)) for file_range in planned.ranges)
+        available_bytes = view.free_bytes - _READ_MARGIN_BYTES - log_count * _METADATA_BYTES_PER_LOG
+        if available_bytes <= min(planned.estimated_bytes, file_bytes):
+            return None
+        stream, _, run_numbers, dump_numbers = planned.key
+        labels = [*(f"dump{number:06d}" for number in dump_numbers), *(f"run{number:06d}" for number in run_numbers)]
+        label = labels[0] if labels else "unrequested"
+        task = WriteTask(
+            # The term makes the name unique even after etcd is restored from a backup.
+            name=f"{label}_{stream}_{self._term:04d}-{next(self._sequence_numbers):06d}.hdf5",
+            stream=stream,
+            ranges=planned.ranges,
+            run_numbers=run_numbers,
+            dump_numbers=dump_numbers,
+            max_bytes=int(min(available_bytes, _MAX_SIZE_FACTOR * file_bytes)),
+        )
+        view.assign_task(task)
+        self.planned_files.remove(planned)
+        return view
+
+    def _assign_copy(self, file: ArchiveFile, idle: list[ArchiverView]) -> ArchiverView | None:
+        targets = [
+            view
+            for view in idle
+            if view.free_bytes >= file.size_bytes
+            and (file.name not in view.copies or view.copies[file.name].state is CopyState.DAMAGED)
+        ]
+        sources = [view for view in self._pool.list_holders(file) if view.is_current] if targets else []
+        if not sources or any(view.task and view.task.name == file.name for view in self._pool.views.values()):
+            return None
+        racks = {view.member.node.server.rack for view in sources}
+        target = min(targets, key=lambda view: (view.has_failed_recently, view.member.node.server.rack in racks))
+        target.assign_task(CopyTask(file, sources[0].member.node.address))
+        return target

@@ -1,0 +1,1 @@
+"""Drains, rolling restarts and rolling reboots."""

@@ -1,0 +1,137 @@
+"""Says what would fail if servers were drained, and what redundancy would be lost."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.processes.placement import describe_pinned_replicas, list_pinned_replicas
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.process_tables import REPLICAS
+from runctl.model.formatting import format_bytes, format_count
+from runctl.model.health import format_slots
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord
+from runctl.model.spec import compute_quorum
+from runctl.protocol.cells import DrainCapacity, GetDrainCapacity
+from runctl.transport.errors import TransportError
+
+
+class _Service(NamedTuple):
+    kind: NodeKind
+    server_count: int
+    min_count: int
+    # The rack of each server that would still work.
+    remaining_racks: list[str]
+
+    def describe_remainder(self) -> str:
+        return f"{len(self.remaining_racks)} of {self.server_count} {self.kind} servers would remain"
+
+
+def _list_storage_hazards(cells: Sequence[DrainCapacity], replica_count: int) -> Iterator[str]:
+    racks = {rack for cell in cells for rack in cell.storage_racks}
+    if len(racks) < replica_count:
+        yield f"storage would remain in {format_count(len(racks), 'rack')}, and replica_count is {replica_count}"
+    moved_bytes, spare_bytes = sum(cell.moved_bytes for cell in cells), sum(cell.spare_bytes for cell in cells)
+    if moved_bytes > spare_bytes:
+        yield (
+            f"{format_bytes(moved_bytes)} must be copied, "
+            f"and the other storage nodes have {format_bytes(spare_bytes)} available"
+        )
+
+
+@dataclass(eq=False)
+class DrainHazards:
+    _store: TermStore
+    _membership: Membership
+    _cells: CellMonitor
+
+    async def list_hazards(self, server_name: str, other_servers: Collection[str]) -> list[str]:
+        """Return what would fail without `server_name`, given that `other_servers` are drained too."""
+        spec, removed_servers = self._membership.spec, {server_name, *other_servers}
+        hazards = list(self.list_quorum_hazards(server_name, removed_servers))
+        for process, names in list_pinned_replicas(spec, self.list_live_replicas(server_name), removed_servers):
+            if process.required:
+                hazards.append(describe_pinned_replicas(names))
+        if server_name not in spec.cells_by_server:
+            return hazards
+        try:
+            return [*await self._list_capacity_hazards(server_name, sorted(removed_servers)), *hazards]
+        except TransportError as error:
+            return [str(error), *hazards]
+
+    async def _list_capacity_hazards(self, server_name: str, removed_servers: list[str]) -> list[str]:
+        """Any cell may use the server, and a cell that it leaves short borrows, so all cells count."""
+        spec, hazards = self._membership.spec, []
+        replies = await asyncio.gather(
+            *(self._cells.call_cell(cell, GetDrainCapacity(removed_servers)) for cell in spec.cell_ids)
+        )
+        if any(server_name in reply.owner_servers for reply in replies):
+            slots = [slot for reply in replies for slot in reply.unplaced_slots]
+            for cell, reply in zip(spec.cell_ids, replies, strict=True):
+                if slots and not reply.unplaced_slots:
+                    slots = (await self._cells.call_cell(cell, GetDrainCapacity(removed_servers, slots))).unplaced_slots
+            if slots:
+                hazards.append(f"no other server has capacity for slots {format_slots(slots)}")
+        if any(server_name in reply.storage_servers for reply in replies):
+            hazards += _list_storage_hazards(replies, spec.replica_count)
+        return hazards
+
+    def list_live_replicas(self, server_name: str) -> list[ReplicaRecord]:
+        is_live = server_name in self._membership.list_live_servers()
+        replicas = self._store.mirror.get_view(REPLICAS).values.values() if is_live else ()
+        return [replica for replica in replicas if replica.server == server_name]
+
+    def list_quorum_hazards(self, server_name: str, removed_servers: Collection[str]) -> Iterator[str]:
+        for service in self._list_services(server_name, removed_servers):
+            if len(service.remaining_racks) < service.min_count:
+                yield f"{service.describe_remainder()}; the minimum is {service.min_count}"
+
+    def list_warnings(self, server_name: str, other_servers: Collection[str]) -> Iterator[str]:
+        """Yield each further failure that the cluster would not absorb without `server_name` and `other_servers`."""
+        spec, removed_servers = self._membership.spec, {server_name, *other_servers}
+        roles = spec.servers_by_name[server_name].roles
+        for service in self._list_services(server_name, removed_servers):
+            largest_rack_count = max(Counter(service.remaining_racks).values(), default=0)
+            if len(service.remaining_racks) - largest_rack_count < service.min_count:
+                yield f"{service.describe_remainder()}, so one more failure could stop {service.kind}"
+        storage_racks = {
+            member.node.server.rack
+            for member in self._membership.list_members(NodeKind.STORAGE)
+            if member.is_serving_storage and member.node.server.name not in removed_servers
+        }
+        if NodeKind.STORAGE in roles and len(storage_racks) <= spec.replica_count:
+            racks = format_count(len(storage_racks), "rack")
+            yield f"storage would remain in {racks}, so losing one would stop capture"
+        capacities: Counter[str] = Counter()
+        for name in self._membership.list_live_servers() - removed_servers:
+            if NodeKind.READOUT in (server := spec.servers_by_name[name]).roles:
+                capacities[server.rack] += server.slot_capacity
+        for rack, capacity in sorted(capacities.items(), key=lambda item: (-item[1], item[0]))[:1]:
+            if NodeKind.READOUT in roles and (excess_count := len(spec.slots) - capacities.total() + capacity) > 0:
+                yield f"losing rack {rack} would leave no capacity for {format_count(excess_count, 'slot')}"
+        if NodeKind.ARCHIVER in roles:
+            archivers = self._membership.list_members(NodeKind.ARCHIVER)
+            servers = {member.node.server.name for member in archivers if member.is_alive} - removed_servers
+            if len(servers) < spec.replica_count:
+                remainder = format_count(len(servers), "archive server")
+                yield f"{remainder} would remain, and replica_count is {spec.replica_count}"
+
+    def _list_services(self, server_name: str, removed_servers: Collection[str]) -> Iterator[_Service]:
+        """Yield the control plane's services that `server_name` has a role in."""
+        roles = self._membership.spec.servers_by_name[server_name].roles
+        controllers = self._membership.peers
+        working_servers = {
+            NodeKind.ETCD: set(self._store.etcd.list_voting_servers()) if NodeKind.ETCD in roles else set(),
+            NodeKind.CONTROLLER: {member.node.server.name for member in controllers if member.is_alive},
+            NodeKind.API: self._membership.list_live_servers(),
+        }
+        for kind, names in working_servers.items():
+            if kind in roles:
+                servers = [server for server in self._membership.spec.servers if kind in server.roles]
+                remaining_names = names.difference(removed_servers)
+                racks = [server.rack for server in servers if server.name in remaining_names]
+                yield _Service(kind, len(servers), compute_quorum(len(servers)) if kind is NodeKind.ETCD else 1, racks)

@@ -1,0 +1,118 @@
+"""Gives the absence tracker each change in the state of a required replica, with its detector time."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.run.processes.agents import AgentTable
+from runctl.controller.run.processes.lost_servers import is_responsive
+from runctl.controller.run.processes.transition_reports import TransitionReports
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import SPEC
+from runctl.etcd.process_tables import REPLICAS
+from runctl.frontend.clock import DetectorClock
+from runctl.model.control import ProcessAbsence
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord
+from runctl.model.ticks import Tick, to_ticks
+from runctl.protocol.processes import FailureReport, ProcessState, ProcessStatus
+from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, ReplicaObservation, list_requirements
+from runctl.runs.change import ControlChange
+
+
+@dataclass(eq=False)
+class AbsenceObserver:
+    _store: TermStore
+    _membership: Membership
+    _clock: DetectorClock
+    _transitions: TransitionReports
+    _agents: AgentTable
+
+    def __post_init__(self) -> None:
+        self._tracker = AbsenceTracker()
+        self._loop = asyncio.get_running_loop()
+        # The detector clock minus the monotonic clock. Reading the former for each report would cost too much.
+        self._clock_offset: int | None = None
+        self._needs_scan = True
+        # Their ticks are still those of the monotonic clock.
+        self._outages: deque[ProcessAbsence] = deque(maxlen=MAX_ABSENCE_COUNT + 1)
+        self._agents.report_listeners.append(
+            lambda statuses: self._observe_replicas(status.name for status in statuses)
+        )
+        self._membership.change_listeners.append(self._check_member)
+        self._store.mirror.get_view(SPEC).listeners.append(self._request_scan)
+        self._store.mirror.get_view(REPLICAS).listeners.append(self._observe_placement)
+        self._transitions.run_updaters.append(self._update_runs)
+
+    def observe_failure(self, failure: FailureReport, send_time: float) -> None:
+        if self._needs_scan or failure.name in self._tracker.requirements:
+            offset_s = self._loop.time() - send_time
+            start_tick, end_tick = (
+                Tick(to_ticks(time + offset_s)) for time in (failure.start_time, failure.recovery_time or send_time)
+            )
+            self._outages.append(ProcessAbsence(failure.name, start_tick, end_tick, failure.cause))
+
+    def _request_scan(self, *_: object) -> None:
+        self._needs_scan = True
+
+    def _observe_placement(self, _key: str, old: ReplicaRecord | None, _new: ReplicaRecord | None) -> None:
+        """A replica leaves a lost server before the agent there times out, so its state may never be `unknown`."""
+        self._needs_scan = True
+        if old is None or old.name not in self._tracker.requirements or self._clock_offset is None:
+            return
+        membership, agent = self._membership, self._agents.find_agent(old.server)
+        if agent and not is_responsive(membership, agent):
+            time = self._loop.time() - (membership.clock.time - agent.last_heartbeat_time)
+            status = ProcessStatus(name=old.name, kind=NodeKind.DECLARED, server=old.server, state=ProcessState.UNKNOWN)
+            tick = Tick(self._clock_offset + to_ticks(time))
+            self._tracker.add_observation(old.name, ReplicaObservation(tick, describe_absence(status)))
+
+    def _check_member(self, member: Member) -> None:
+        self._needs_scan |= member.node.kind is NodeKind.AGENT
+
+    def _update_runs(self, change: ControlChange) -> None:
+        if (present_tick := self._clock.get_confirmed_tick()) is None:
+            return
+        self._clock_offset = present_tick - to_ticks(self._loop.time())
+        if self._needs_scan:
+            self._needs_scan = False
+            self._tracker.set_requirements(list_requirements(change.spec))
+            self._observe_replicas(self._tracker.requirements)
+        while self._outages:
+            outage = self._outages.popleft()
+            start_tick, end_tick = (Tick(tick + self._clock_offset) for tick in (outage.start_tick, outage.end_tick))
+            # The margin joins the outage to the observation that the same report has made.
+            self._tracker.add_outage(
+                replace(outage, start_tick=start_tick, end_tick=Tick(end_tick + change.spec.grid_ticks))
+            )
+        self._tracker.update_runs(change, present_tick)
+
+    def _observe_replicas(self, names: Iterable[str]) -> None:
+        if self._clock_offset is None:
+            return
+        for name in filter(self._tracker.requirements.__contains__, names):
+            status, time = self._agents.get_replica_status(name), self._loop.time()
+            if status.server and (agent := self._agents.find_agent(status.server)):
+                if status.state is ProcessState.UNKNOWN:
+                    time -= self._membership.clock.time - agent.last_heartbeat_time
+                elif not self._agents.has_reported(status.server):
+                    continue
+            run_number = status.run_state.run_number if status.run_state else None
+            tick = Tick(self._clock_offset + to_ticks(time))
+            self._tracker.add_observation(name, ReplicaObservation(tick, describe_absence(status), run_number))
+
+
+def describe_absence(status: ProcessStatus) -> str:
+    """Return why the replica does not take part in a run, or an empty string."""
+    causes = {
+        ProcessState.RUNNING: "",
+        ProcessState.STARTING: "it was not ready",
+        ProcessState.STOPPING: "it was being restarted",
+        ProcessState.UNPLACED: "it had no server",
+        ProcessState.UNKNOWN: f"its state was unknown, because the agent of server {status.server} was unreachable",
+    }
+    return causes.get(status.state, status.last_error or "it failed")

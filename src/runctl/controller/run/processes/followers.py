@@ -1,0 +1,194 @@
+"""What the controller does with the records that replicas write: it shows their lag and alarms, and deletes them."""
+
+import asyncio
+import contextlib
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.processes.rollouts import FollowerProgress
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import SPEC
+from runctl.etcd.mirror import TableView
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
+from runctl.etcd.store import Transaction
+from runctl.frontend.clock import DetectorClock, get_monotonic_time
+from runctl.model.followers import Checkpoint, FollowerStatus, derive_lag_limit_s, find_live_position
+from runctl.model.health import Condition, Health, format_names
+from runctl.model.identifiers import Address, CellId
+from runctl.model.processes import format_replica_name
+from runctl.model.ticks import MIN_TICK, Tick, to_seconds, to_ticks
+from runctl.protocol.cells import FollowerLags, MeasureFollowerLags
+from runctl.runs.transitions import get_partition_spec
+from runctl.transport.errors import TransportError
+
+SCAN_INTERVAL_S = 1.0
+# Followers go on working while etcd is down, but their checkpoints show that only this long after it has returned.
+CHECKPOINT_RECOVERY_S = 3.0
+
+
+class FollowerMonitor:
+    def __init__(
+        self,
+        store: TermStore,
+        membership: Membership,
+        cells: CellMonitor,
+        clock: DetectorClock,
+        checkpoints: TableView[Checkpoint],
+    ) -> None:
+        self._store = store
+        self._mirror = store.mirror
+        self._membership = membership
+        self._cells = cells
+        self._clock = clock
+        self.checkpoints = checkpoints
+        # The start of this term, or the last time at which etcd was unreachable.
+        self._outage_time = membership.clock.time
+        # By replica name: its latest heartbeat tick, and when this controller first saw that.
+        self._heartbeats: dict[str, tuple[Tick, float]] = {}
+        # Each cell's latest answer. A cell that does not answer keeps its previous one.
+        self._saved_lags: dict[CellId, FollowerLags] = {}
+        # The last monotonic time at which each front-end was faulty.
+        self._fault_times: dict[Address, float] = {}
+        # The present tick at which `progress` was measured.
+        self._scan_tick = MIN_TICK
+        self.statuses: list[FollowerStatus] = []
+        # By replica name.
+        self.progress: dict[str, FollowerProgress] = {}
+
+    async def run(self) -> None:
+        while True:
+            scan_time = get_monotonic_time()
+            await self._assess_followers()
+            await self._delete_undeclared_records()
+            await asyncio.sleep(SCAN_INTERVAL_S)
+            # A controller that was paused together with etcd has not seen it fail.
+            if not self._store.is_reachable or get_monotonic_time() - scan_time > 2 * SCAN_INTERVAL_S:
+                self._outage_time = self._membership.clock.time
+
+    def are_checkpoints_current(self) -> bool:
+        """Return False while an outage of etcd, or a change of controller, can explain an old checkpoint."""
+        return self._store.is_reachable and self._membership.clock.time - self._outage_time > CHECKPOINT_RECOVERY_S
+
+    def find_processed_tick(self, name: str, checkpoint: Checkpoint, present_tick: Tick) -> Tick:
+        """Return the tick up to which replica `name` is known to have processed all that it could get."""
+        if checkpoint.is_live:
+            return Tick(present_tick - to_ticks(self._compute_live_lag(checkpoint)))
+        # The lag behind saved data costs too much to measure more often than once in a scan.
+        progress = self.progress.get(name)
+        return Tick(self._scan_tick - to_ticks(progress.lag_s)) if progress else MIN_TICK
+
+    async def _assess_followers(self) -> None:
+        statuses, progress = [], {}
+        replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
+        is_current, lag_limit_s = self.are_checkpoints_current(), derive_lag_limit_s(self._membership.spec)
+        scan_tick = self._clock.get_present_tick() or MIN_TICK
+        checkpoints = {}
+        for key, checkpoint in sorted(self.checkpoints.values.items()):
+            process, index = parse_replica_key(CHECKPOINTS, key)
+            if index < replica_counts.get(process, 0):
+                checkpoints[format_replica_name(process, index)] = checkpoint
+        await self._fetch_saved_lags(checkpoints)
+        for name, checkpoint in checkpoints.items():
+            if checkpoint.is_live:
+                lag_s = self._compute_live_lag(checkpoint)
+            else:
+                lag_s = max((lags.lags_s.get(name, 0.0) for lags in self._saved_lags.values()), default=0.0)
+            # A follower that hangs between runs has no saved data to fall behind on.
+            if (silence_s := self._measure_silence(name, checkpoint)) > lag_limit_s:
+                lag_s = max(lag_s, silence_s)
+            statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
+            processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
+            progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current)
+            await asyncio.sleep(0)
+        self._scan_tick = scan_tick
+        self.statuses[:] = statuses
+        self.progress.clear()
+        self.progress.update(progress)
+        self._heartbeats = {name: self._heartbeats[name] for name in progress}
+
+    async def _fetch_saved_lags(self, checkpoints: dict[str, Checkpoint]) -> None:
+        request = MeasureFollowerLags(
+            {name: checkpoint for name, checkpoint in checkpoints.items() if not checkpoint.is_live}
+        )
+
+        async def fetch_lags(cell: CellId) -> None:
+            with contextlib.suppress(TransportError):
+                self._saved_lags[cell] = await self._cells.client.call_cell(cell, request, SCAN_INTERVAL_S / 2)
+
+        if request.checkpoints:
+            await asyncio.gather(*map(fetch_lags, self._cells.list_current_summaries()))
+
+    def _measure_silence(self, name: str, checkpoint: Checkpoint) -> float:
+        """Return the seconds since the follower's loop was last seen to store a checkpoint."""
+        now = self._membership.clock.time
+        if name not in self._heartbeats or checkpoint.heartbeat_tick not in (self._heartbeats[name][0], MIN_TICK):
+            self._heartbeats[name] = checkpoint.heartbeat_tick, now
+        return now - self._heartbeats[name][1]
+
+    def _compute_live_lag(self, checkpoint: Checkpoint) -> float:
+        """A slot whose front-end is faulty trails through no fault of the follower, and has an alarm of its own."""
+        clock, spec = self._clock, self._membership.spec
+        if (present_tick := clock.get_present_tick()) is None:
+            return 0.0
+        fault_times = [*clock.invalid_reply_times.items()]
+        fault_times += [(address, time) for address, (time, _error) in clock.latest_errors.items()]
+        start_time = get_monotonic_time() - CHECKPOINT_RECOVERY_S
+        faulty = clock.unreachable | {address for address, time in fault_times if time > start_time}
+        self._fault_times |= dict.fromkeys(faulty, get_monotonic_time())
+        ignored_slots = {
+            slot.slot for slot in spec.slots if self._fault_times.get(slot.frontend, -math.inf) > start_time
+        }
+        return to_seconds(max(0, present_tick - find_live_position(checkpoint, ignored_slots)))
+
+    def list_conditions(self) -> Iterator[Condition]:
+        yield from self._list_lag_conditions()
+        yield from self._list_replica_alarms()
+
+    def _list_lag_conditions(self) -> Iterator[Condition]:
+        spec = self._membership.spec
+        behind = [status for status in self.statuses if self.progress[status.name].is_behind]
+        for process in spec.processes:
+            if late := [status for status in behind if status.process == process.name]:
+                names = [status.name for status in late]
+                yield Condition(
+                    key=f"follower_behind/{process.name}",
+                    health=Health.DEGRADED if process.required else Health.HEALTHY,
+                    modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
+                    cause=f"process {format_names(names)} has not processed "
+                    f"{max(status.lag_s for status in late):.0f} s of data",
+                    remedy=f"read its output with `runctl logs {names[0]}`; if it is too slow, add replicas",
+                    subjects=tuple(names),
+                )
+
+    def _list_replica_alarms(self) -> Iterator[Condition]:
+        alarms_by_process = defaultdict(list)
+        for key, alarm in sorted(self._mirror.get_view(REPLICA_ALARMS).values.items()):
+            replica = self._mirror.get_view(REPLICAS).get(format_replica_name(*parse_replica_key(REPLICA_ALARMS, key)))
+            if replica and replica.epoch == alarm.epoch:
+                alarms_by_process[replica.process.name].append((replica.name, alarm))
+        for process, alarms in alarms_by_process.items():
+            names, first = [name for name, _ in alarms], alarms[0][1]
+            yield Condition(
+                key=f"process_alarm/{process}",
+                health=Health.HEALTHY,
+                cause=f"process {format_names(names)}: {first.cause}",
+                remedy=first.remedy or f"read its output with `runctl logs {names[0]}`",
+                subjects=tuple(names),
+            )
+
+    async def _delete_undeclared_records(self) -> None:
+        specs = self._mirror.get_view(SPEC)
+        if spec := specs.get():
+            names = {process.name for process in spec.processes}
+            spec_compare = {SPEC.build_key(): specs.get_revision()}
+            deletions = [
+                Transaction({key: revision, **spec_compare}, {}, [key])
+                for view in (self.checkpoints, self._mirror.get_view(REPLICA_ALARMS))
+                for key, revision in view.revisions.items()
+                if view.table.split_key(key)[0] not in names
+            ]
+            await asyncio.gather(*map(self._store.batches.submit, deletions))

@@ -1,0 +1,206 @@
+"""The replica reconciler: every declared replica has a record in etcd, and its server's agent knows it."""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from runctl.controller.run.processes.agents import AgentTable
+from runctl.controller.run.processes.lost_servers import (
+    list_lost_servers,
+    list_responsive_servers,
+    list_returning_servers,
+)
+from runctl.controller.run.processes.placement import (
+    ProcessPlan,
+    ProcessSnapshot,
+    describe_pinned_replicas,
+    list_pinned_replicas,
+    plan_processes,
+)
+from runctl.controller.run.processes.rollout_records import RolloutAssessment, RolloutRecorder
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
+from runctl.controller.watchdog import Watchdog
+from runctl.etcd.keys import DIRECTIVES, SPEC
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.store import Outcome, Transaction
+from runctl.model.health import format_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import ReplicaRecord, find_followed_partition
+from runctl.model.timing import BOOT_SETTLE_S
+from runctl.node.signals import Signal
+from runctl.protocol.processes import ProcessState, ReplicaAssignment
+
+# Epochs count from the term times this number, so they rise across failovers and restores without being stored.
+EPOCHS_PER_TERM = 10**9
+SCAN_INTERVAL_S = 0.25
+# A replica that was replaced must work for this long before another one is moved or replaced.
+MIN_UPTIME_S = 1.0
+
+
+@dataclass(eq=False)
+class ReplicaReconciler:
+    _store: TermStore
+    _membership: Membership
+    _watchdog: Watchdog
+    _agents: AgentTable
+    _rollouts: RolloutRecorder
+
+    def __post_init__(self) -> None:
+        self._clock = self._membership.clock
+        self._view = self._store.mirror.get_view(REPLICAS)
+        self._epochs = itertools.count(self._store.term * EPOCHS_PER_TERM + 1)
+        self._changed = Signal()
+        self._changed_servers: set[str] = set()
+        self._arrival_time = self._clock.time
+        # For each replica placed in this term and not yet proven: its PID, and since when it has worked.
+        self._unproven: dict[str, tuple[int | None, float]] = {}
+        self.planned_generation = 0
+        self._view.listeners.append(self._record_change)
+        self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
+        self._store.mirror.get_view(DIRECTIVES).listeners.append(self._changed.notify)
+        self._membership.change_listeners.append(self._check_member)
+        self._replicas_by_server: defaultdict[str, dict[str, ReplicaRecord]] = defaultdict(dict)
+        for record in self._agents.replicas.values():
+            self._replicas_by_server[record.server][record.name] = record
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_for_lost_servers())
+            await self._reconcile_replicas()
+
+    async def _watch_for_lost_servers(self) -> None:
+        """A server is lost before its agent times out, so no change of membership announces it."""
+        lost_servers: set[str] = set()
+        while True:
+            await asyncio.sleep(self._membership.timing.heartbeat_interval_s)
+            if self._agents.replicas and lost_servers != (lost_servers := list_lost_servers(self._membership)):
+                self._changed.notify()
+
+    async def _reconcile_replicas(self) -> None:
+        while True:
+            needs_scan = True
+            if self._is_ready_to_place():
+                with self._watchdog.monitor_pass("processes"):
+                    needs_scan = await self._place_replicas()
+            for server in sorted(self._changed_servers):
+                self._send_assignment(server)
+            self._changed_servers.clear()
+            await self._changed.wait(SCAN_INTERVAL_S if needs_scan else None)
+            # Merges the registrations of a booting cluster, and stays out of the first moments of a failover.
+            await asyncio.sleep(self._membership.timing.flush_interval_s)
+
+    async def _place_replicas(self) -> bool:
+        """Return whether the next decision can depend on time alone."""
+        self._track_unproven_replicas()
+        if (assessment := await self._rollouts.update_records()) is None:
+            return True
+        snapshot = self._build_snapshot(assessment)
+        plan = plan_processes(snapshot)
+        self._rollouts.observe_oversized_replicas(plan.oversized_replicas)
+        await self._commit_plan(plan)
+        self.planned_generation = snapshot.spec.generation
+        used_servers = (server for server, replicas in self._replicas_by_server.items() if replicas)
+        are_reachable = all(server in snapshot.reachable_servers for server in used_servers)
+        return not (plan.is_converged and are_reachable) or bool(self._unproven) or assessment.is_undecided
+
+    def _check_member(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT:
+            self._arrival_time = self._clock.time
+            self._changed.notify()
+
+    def send_desired_state(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT and self._store.mirror.get_view(SPEC).get():
+            self._send_assignment(member.node.server.name)
+
+    def _send_assignment(self, server: str) -> None:
+        self._agents.send_message(server, ReplicaAssignment(list(self._replicas_by_server[server].values())))
+
+    def _record_change(self, _key: str, old: ReplicaRecord | None, new: ReplicaRecord | None) -> None:
+        if old:
+            del self._replicas_by_server[old.server][old.name]
+            self._unproven.pop(old.name, None)
+        if new:
+            self._replicas_by_server[new.server][new.name] = new
+        if old and new:
+            self._unproven[new.name] = (None, self._clock.time)
+        self._changed_servers.update(record.server for record in (old, new) if record)
+        self._changed.notify()
+
+    def _is_ready_to_place(self) -> bool:
+        """A new term waits for the agents' reports, because a rollout replaces every replica that does not work."""
+        if self._store.mirror.get_view(SPEC).get() is None:
+            return False
+        awaited_servers = set(self._membership.spec.servers_by_name)
+        if self._agents.replicas:
+            awaited_servers -= list_lost_servers(self._membership)
+            awaited_servers = set(filter(self._agents.is_reachable, awaited_servers))
+        is_settled = self._clock.time - self._arrival_time > BOOT_SETTLE_S
+        return is_settled or all(map(self._agents.has_reported, awaited_servers))
+
+    def _build_snapshot(self, assessment: RolloutAssessment) -> ProcessSnapshot:
+        unproven = {*self._unproven, *assessment.unproven_replicas}
+        return ProcessSnapshot(
+            spec=self._membership.spec,
+            replicas=self._agents.replicas,
+            reachable_servers=list_responsive_servers(self._membership),
+            lost_servers=list_lost_servers(self._membership),
+            returning_servers=list_returning_servers(self._membership),
+            draining_servers=self._store.directives.draining_servers,
+            is_dump_in_progress=self._store.control.is_dump_in_progress,
+            fallback_versions=assessment.fallback_versions,
+            unproven_processes=assessment.unproven_processes,
+            is_available=lambda name: name not in unproven and self._is_working(name),
+        )
+
+    def _is_working(self, name: str) -> bool:
+        return self._agents.get_replica_status(name).state is ProcessState.RUNNING
+
+    def _track_unproven_replicas(self) -> None:
+        for name, (pid, ready_time) in list(self._unproven.items()):
+            status = self._agents.get_replica_status(name)
+            partition = find_followed_partition(self._membership.spec, self._agents.replicas[name].process)
+            has_replayed = partition is None or status.run_state == self._store.control.get_partition(partition).target
+            if not (self._is_working(name) and has_replayed and status.pid == pid):
+                self._unproven[name] = (status.pid, self._clock.time)
+            elif self._clock.time - ready_time >= MIN_UPTIME_S:
+                del self._unproven[name]
+
+    async def _commit_plan(self, plan: ProcessPlan) -> None:
+        changes: list[tuple[str, str, ReplicaRecord | None]] = [(name, "", None) for name in plan.removals]
+        for process, index, server, cause in plan.placements:
+            placed = ReplicaRecord(process=process, index=index, server=server, epoch=next(self._epochs))
+            changes.append((placed.name, cause, placed))
+        outcomes = await asyncio.gather(*(self._submit_change(name, record) for name, _, record in changes))
+        descriptions: defaultdict[str, list[str]] = defaultdict(list)
+        for (name, cause, record), outcome in zip(changes, outcomes, strict=True):
+            if outcome is Outcome.APPLIED:
+                descriptions[cause].append(f"{name} on {record.server}" if record else name)
+        for cause, items in descriptions.items():
+            if cause:
+                self._store.record_event("processes_placed", f"started each of {format_names(items)} because {cause}")
+            else:
+                self._store.record_event("processes_removed", f"stopped {format_names(items)}: no longer declared")
+
+    def _submit_change(self, name: str, record: ReplicaRecord | None) -> asyncio.Future[Outcome]:
+        key = REPLICAS.build_key(name)
+        compares = {key: self._view.get_revision(name)}
+        transaction = (
+            Transaction(compares, {key: REPLICAS.encode(record)}) if record else Transaction(compares, {}, [key])
+        )
+        return self._store.batches.submit(transaction)
+
+    def list_drain_blockers(self, server: str) -> Iterator[str]:
+        """An optional replica that no other server may run does not block: it starts again after the reboot."""
+        if server not in self._membership.list_live_servers():
+            return
+        spec = self._membership.spec
+        names = {*self._replicas_by_server[server], *self._agents.list_reported_replicas(server)}
+        for process, pinned_names in list_pinned_replicas(spec, self._replicas_by_server[server].values(), [server]):
+            names.difference_update(pinned_names)
+            if process.required:
+                yield describe_pinned_replicas(pinned_names)
+        if names:
+            yield f"it runs the declared processes {format_names(sorted(names))}"

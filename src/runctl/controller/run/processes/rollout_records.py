@@ -1,0 +1,119 @@
+"""Keeps each declared process's `RolloutRecord` in etcd up to date with what its replicas do."""
+
+import asyncio
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+from runctl.controller.run.processes.agents import AgentTable
+from runctl.controller.run.processes.placement import build_template
+from runctl.controller.run.processes.rollouts import FollowerProgress, ReplicaObservation, RolloutTracker
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
+from runctl.etcd.store import Outcome, Transaction
+from runctl.model.health import Condition, Health
+from runctl.model.processes import ReplicaRecord, RolloutFailure, RolloutRecord, list_replica_names
+from runctl.model.spec import ProcessSpec
+from runctl.protocol.processes import ProcessStatus
+
+
+@dataclass
+class RolloutAssessment:
+    unproven_replicas: set[str] = field(default_factory=set)
+    unproven_processes: set[str] = field(default_factory=set)
+    fallback_versions: dict[str, ProcessSpec] = field(default_factory=dict)
+    # Whether some declared version is neither good nor failed yet.
+    is_undecided: bool = False
+
+
+@dataclass(eq=False)
+class RolloutRecorder:
+    _store: TermStore
+    _membership: Membership
+    _agents: AgentTable
+    # By replica name. `FollowerMonitor` updates it.
+    _follower_progress: Mapping[str, FollowerProgress]
+
+    def __post_init__(self) -> None:
+        self._view = self._store.mirror.get_view(ROLLOUTS)
+        self._tracker = RolloutTracker()
+        self._agents.report_listeners.append(self._observe_statuses)
+        self._store.mirror.get_view(REPLICAS).listeners.append(self._forget_replica)
+
+    async def update_records(self) -> RolloutAssessment | None:
+        """Return None if a record was not stored. Replacing a replica could then lose the only good version."""
+        spec, assessment = self._membership.spec, RolloutAssessment()
+        changes: dict[str, RolloutRecord | None] = {ROLLOUTS.split_key(key)[0]: None for key in self._view.values}
+        for process in spec.processes:
+            names = (name for name in list_replica_names(process) if name in self._agents.replicas)
+            record, unproven = self._tracker.decide_rollout(
+                process,
+                self._get_usable_record(process.name),
+                list(map(self._build_observation, names)),
+                self._membership.clock.time,
+            )
+            changes[process.name] = record
+            if record == (self._view.get(process.name) or RolloutRecord()):
+                del changes[process.name]
+            if unproven:
+                assessment.unproven_replicas |= unproven
+                assessment.unproven_processes.add(process.name)
+            if record.failure and record.good_version:
+                assessment.fallback_versions[process.name] = record.good_version
+            elif process.replicas and record.good_version != build_template(process):
+                assessment.is_undecided = True
+        are_stored = all(await asyncio.gather(*(self._commit_record(*change) for change in changes.items())))
+        return assessment if are_stored and self._membership.spec is spec else None
+
+    def observe_oversized_replicas(self, replicas_by_process: Mapping[str, str]) -> None:
+        self._tracker.observe_oversized_replicas(replicas_by_process, self._membership.clock.time)
+
+    def list_conditions(self) -> Iterator[Condition]:
+        for record in self._view.values.values():
+            if record.failure:
+                yield Condition(
+                    key=f"rollout_halted/{record.failure.version.name}",
+                    health=Health.HEALTHY,
+                    cause=_describe_failure(record.failure),
+                    remedy="return to the previous file with `runctl config rollback --expect-generation "
+                    f"{self._membership.spec.generation}`, or apply a corrected one",
+                    subjects=(record.failure.replica,),
+                )
+
+    def _get_usable_record(self, name: str) -> RolloutRecord:
+        """A version cannot run again once its partition has been removed."""
+        record = self._view.get(name) or RolloutRecord()
+        partitions = (None, *(partition.name for partition in self._membership.spec.partitions))
+        return record if record.good_version and record.good_version.partition in partitions else RolloutRecord()
+
+    def _build_observation(self, name: str) -> ReplicaObservation:
+        status = self._agents.get_replica_status(name)
+        return ReplicaObservation(self._agents.replicas[name], status, self._follower_progress.get(name))
+
+    def _observe_statuses(self, statuses: list[ProcessStatus]) -> None:
+        """A report may describe a stale copy, so each status is looked up again."""
+        for status in statuses:
+            if status.name in self._agents.replicas:
+                self._tracker.observe_replica(self._build_observation(status.name), self._membership.clock.time)
+
+    def _forget_replica(self, _key: str, old: ReplicaRecord | None, _new: ReplicaRecord | None) -> None:
+        if old:
+            self._tracker.forget_replica(old.name)
+
+    async def _commit_record(self, name: str, record: RolloutRecord | None) -> bool:
+        key = ROLLOUTS.build_key(name)
+        compares = {key: self._view.get_revision(name)}
+        transaction = (
+            Transaction(compares, {key: ROLLOUTS.encode(record)}) if record else Transaction(compares, {}, [key])
+        )
+        is_stored = await self._store.batches.submit(transaction) is Outcome.APPLIED
+        if is_stored and record and record.failure:
+            self._store.record_event("rollout_halted", _describe_failure(record.failure))
+        return is_stored
+
+
+def _describe_failure(failure: RolloutFailure) -> str:
+    return (
+        f"the rollout of process {failure.version.name} is halted, and its replicas return to the last good version, "
+        f"because {failure.replica} failed: {failure.cause}"
+    )

@@ -1,0 +1,95 @@
+"""Summarizes whether a burst would be seen in time, and whether an API server would take its alert."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from runctl.controller.run.processes.agents import AgentTable
+from runctl.controller.run.processes.followers import FollowerMonitor
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.replica_tables import CHECKPOINTS, parse_replica_key
+from runctl.model.control import PartitionState
+from runctl.model.followers import Checkpoint, derive_lag_limit_s
+from runctl.model.identifiers import NodeKind
+from runctl.model.live_time import Finding, LiveState, ReadinessSummary
+from runctl.model.processes import format_replica_name, list_replica_names
+from runctl.model.spec import ProcessSpec
+from runctl.model.ticks import Tick, to_ticks
+from runctl.protocol.processes import ProcessState, ProcessStatus
+
+# The roles that can both read data and send alerts.
+TRIGGER_ROLES = ("operator", "expert")
+
+
+@dataclass(eq=False)
+class TriggerReadiness:
+    _store: TermStore
+    _membership: Membership
+    _agents: AgentTable
+    _followers: FollowerMonitor
+
+    def build_summary(self, present_tick: Tick) -> ReadinessSummary:
+        checkpoints: dict[str, dict[int, Checkpoint]] = {}
+        for key, checkpoint in self._followers.checkpoints.values.items():
+            name, index = parse_replica_key(CHECKPOINTS, key)
+            checkpoints.setdefault(name, {})[index] = checkpoint
+        required = [process for process in self._membership.spec.processes if process.required]
+        followers = [process for process in required if process.name in checkpoints]
+        findings = list(self._list_api_findings())
+        decided_tick = present_tick
+        for process in followers:
+            if not process.replicas:
+                findings.append(Finding(LiveState.FOLLOWER_ABSENT, process.name))
+            for index in range(process.replicas):
+                name = format_replica_name(process.name, index)
+                summary = self._summarize_replica(name, checkpoints[process.name].get(index), present_tick)
+                decided_tick = min(decided_tick, summary.decided_tick)
+                findings += summary.findings
+        # A trigger whose first version cannot start has never stored the checkpoint that would show it to be one.
+        for process in required:
+            if process.name not in checkpoints and process.api_role in TRIGGER_ROLES:
+                statuses = map(self._agents.get_replica_status, list_replica_names(process))
+                findings += [Finding(LiveState.FOLLOWER_ABSENT, item.name) for item in filter(self._is_down, statuses)]
+        if not followers:
+            findings.append(Finding(LiveState.UNWATCHED))
+        elif not any(self._receives_data(process, checkpoints[process.name]) for process in followers):
+            findings.append(Finding(LiveState.FOLLOWER_IDLE, followers[0].name))
+        return ReadinessSummary(decided_tick, findings)
+
+    def _summarize_replica(self, name: str, checkpoint: Checkpoint | None, present_tick: Tick) -> ReadinessSummary:
+        """A replica whose agent is silent may still work, so its checkpoints alone decide."""
+        if checkpoint is None:
+            return ReadinessSummary(present_tick, [Finding(LiveState.FOLLOWER_ABSENT, name)])
+        status = self._agents.get_replica_status(name)
+        findings = [Finding(LiveState.FOLLOWER_ABSENT, name)] if self._is_down(status) else []
+        processed_tick = self._followers.find_processed_tick(name, checkpoint, present_tick)
+        # An alert for a burst before this tick would now be too late for its look-back.
+        late_tick = Tick(present_tick - to_ticks(derive_lag_limit_s(self._membership.spec)))
+        if processed_tick < late_tick:
+            if not self._followers.are_checkpoints_current():
+                state = LiveState.UNKNOWN
+            elif status.state is ProcessState.RUNNING:
+                state = LiveState.FOLLOWER_BEHIND
+            else:
+                state = LiveState.FOLLOWER_ABSENT
+            findings.append(Finding(state, name, processed_tick, late_tick))
+        return ReadinessSummary(max(processed_tick, late_tick), findings)
+
+    def _receives_data(self, process: ProcessSpec, checkpoints: dict[int, Checkpoint]) -> bool:
+        if any(checkpoint.is_live for index, checkpoint in checkpoints.items() if index < process.replicas):
+            return True
+        return any(
+            partition.state is PartitionState.RUNNING and process.partition in (None, name)
+            for name, partition in self._store.control.partitions.items()
+        )
+
+    def _list_api_findings(self) -> Iterator[Finding]:
+        statuses = list(map(self._agents.get_daemon_status, self._membership.spec.list_nodes(NodeKind.API)))
+        if not any(status.state is ProcessState.RUNNING for status in statuses):
+            yield Finding(LiveState.API_UNAVAILABLE if all(map(self._is_down, statuses)) else LiveState.UNKNOWN)
+
+    def _is_down(self, status: ProcessStatus) -> bool:
+        """In a new term, a process is listed as `starting` until its agent has reported."""
+        if status.state in (ProcessState.RUNNING, ProcessState.UNKNOWN):
+            return False
+        return status.server is None or self._agents.has_reported(status.server)

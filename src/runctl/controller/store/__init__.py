@@ -1,1 +1,0 @@
-"""Monitors etcd, and recovers from its rollback."""
