@@ -305,8 +305,8 @@ simulation tests only. Nobody has reviewed its restorations.
 | `test_cell_loans.py`: an age limit of 3 s instead of 2 s (593d99d, not recorded) | **Restored.** 2 s passes with three values of `SEED_OFFSET`. |
 | `test_cell_outage.py`: only the last sample before the fault had to be `healthy`, and an idle cell's headroom was not checked (not recorded) | **Restored,** except for the headroom of an idle cell whose controller still answers. |
 | `test_cell_outage.py`: separate cabling | Right for the cut, whose shared case is in `test_cell_loans.py`. **Shared cabling is restored** for kills, pauses and the deposed controller. |
-| The blackout after a stop (5c41146) | It was changed after a failure. **The comparison of the whole record is restored.** With surviving agents, the old test failed on 9 of 18 seeds, because `settle_record` left `is_saved` false. The only reader of that field also accepts `is_settled`. Setting it there makes both forms pass on the test's six seeds. |
-| The loss of the controllers' rack in `tests/lab` | It was not ported, so it failed only the run controller's rack, wherever the cells' controllers were. It needs `colocate_active_controllers`. |
+| The blackout after a stop (5c41146) | It was changed after a failure. **The comparison of the whole record is restored.** With surviving agents, the old test failed on 9 of 18 seeds, because `settle_record` left `is_saved` false. The only reader of that field also accepts `is_settled`. It is now set there, and the test has both forms. |
+| The loss of the controllers' rack in `tests/lab` | It was not ported, so it failed only the run controller's rack, wherever the cells' controllers were. **Restored** with `colocate_active_controllers`. |
 | `controller_changes` in `bench noise` | It counts only the run controller's terms. `test_grey_failures.py` compares the cells' servers, because status has no term of a cell. |
 | Chaos: outages of one group of controllers | Wider but thinner. With one cell, 9 of 21 control outages stop all controllers or etcd, where 9 of 13 did. |
 | The promise check's earlier alert | The old step was wrong from 3.5 s after the first alert, but the new one is lighter from 1.5 s. From 3 s it requests no earlier tick, and the report does not say so. |
