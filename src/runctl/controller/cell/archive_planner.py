@@ -3,7 +3,7 @@
 Only ticks before a log's final tick are archived or trimmed (F8). The run controller commits the trims itself, under
 the same lock as its decisions about the catalogue, so it never withdraws a file whose ticks are about to be trimmed.
 
-The run controller asks once a second, but a steady run completes a file only once a minute. So a plan is reused until
+The run controller asks at least once a second, but a steady run completes one file a minute. So a plan is reused until
 the cell's files, the runs or the dumps change, or the settled tick reaches the next file's end or size. That prediction
 covers the logs that keep up with the detector. Any other log is watched, and a change of it also outdates the plan.
 """

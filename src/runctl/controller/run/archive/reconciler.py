@@ -95,8 +95,6 @@ class ArchiveReconciler:
             await self._reconcile_forever()
 
     async def _reconcile_forever(self) -> None:
-        loop = asyncio.get_running_loop()
-        next_planning_time = 0.0
         while True:
             await self._pool.changed.wait(_PASS_INTERVAL_S)
             with (
@@ -107,13 +105,11 @@ class ArchiveReconciler:
                     await self._history.refresh_spans()
                     await self.copies.reconcile_copies()
                     await self._losses.reconcile_losses()
-                    # An archiver that has finished takes the next planned file, so only the last one needs a new plan.
-                    if loop.time() >= next_planning_time or not self._assigner.planned_files:
-                        next_planning_time = loop.time() + _PASS_INTERVAL_S
-                        await self._commit_trims(await self._plan_files())
-                        self._forget_trimmed_files()
-                        self._pool.max_bytes_per_s = self._compute_rate_limit()
-                        self._assigner.is_repair_first = not self._is_underground_filling()
+                    # A plan has only each log's next file. With an old one, a run would overtake a dump.
+                    await self._commit_trims(await self._plan_files())
+                    self._forget_trimmed_files()
+                    self._pool.max_bytes_per_s = self._compute_rate_limit()
+                    self._assigner.is_repair_first = not self._is_underground_filling()
                     self._pool.min_copy_bytes_per_s = self._compute_repair_rate()
                     self._assigner.assign_tasks(
                         self.copies.underreplicated_files, self.copies.at_risk_files, self._compute_file_bytes()
