@@ -91,7 +91,8 @@ list it within 60 s. `TermStore.record_event` never repeated a commit whose outc
 Each pass of the archive planned all logs, and `_PLANNED_LOGS_PER_S` spaced the passes. Planning only the logs that changed gains nothing: in a run, all
 of them change with every report. But that growth is predictable, so the planner computes the tick at which the next file reaches its end or its size, and
 a cell reuses its plan until then, for at most 10 s. Logs that do not keep up are watched instead. The run controller asks once a second, and at once
-when the archivers have taken the last planned file.
+when an archiver's state changes. Asking only after the last planned file was wrong: a plan has one file of each log, so a run's files alternated
+with a dump's, and `test_dump_is_readable_from_its_capture_until_its_release` failed in three runs of three.
 
 `test_archive_plans.py` compares each answer with a new plan of all logs, through a stall, a dump and a stop. It allows 2 plans for 36 requests in a steady
 run, and none for 20 requests between runs. The gain in CPU time was not measured on a cluster.

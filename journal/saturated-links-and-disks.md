@@ -117,3 +117,10 @@ run takes 5% of the disks, so the roofline is 95%. On `small`, 12 writers with t
 **The warning in an overload is later.** `degraded` came 1.4 s before the first loss in one trial, and **0.1 and 3.0 s after it** in two. Before these
 changes it came 1.3 and 2.6 s before. The likely cause is that a run's starved appends used to raise it, and now only the predicted headroom does. In
 the worst trial the first save came only 0.4 s before the first loss. This has not been fixed.
+
+## `noise` on an overloaded machine
+
+One trial of 30 minutes on `small` **moved 30 healthy slots**. It lost nothing, passed the audit, and had 4.9% duplicates and a peak unsaved age of
+2.5 s. Other jobs held the load average between 100 and 1,280 for most of it. Each of the first five moves came right after an injected stall of 2 s of
+the owner, because its standby was saving and the owner was not. A starved owner may have needed over a second more to resume, which would reach the
+eviction timeout. That is a guess: the trial must be repeated on an idle machine.
