@@ -43,3 +43,9 @@ the limit is 64 MiB. Its database had 10 MB early in the second trial. The cause
 
 100 faults on `small` with two cells (seed 105) passed every check, with a peak unsaved age of 2.2 s. Seeds 101 and 104 on `two-cells`
 were stopped for lack of time, and have no verdict.
+
+## The smaller workload hides a fault
+
+With the test changes of 9085350 reverted, the seven tests ran once on 752 slots, on ten workers beside five other cluster tests. Six passed.
+`test_row_with_all_active_controllers_is_lost_in_a_dump` failed after 8.2 s without seeing the moves: no controller answered `GetSlots` within 2 s.
+The reason for the smaller workload was also wrong, because CI has 32 cores. The query must be fixed, and the workload then restored. Neither has been done.
