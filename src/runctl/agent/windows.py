@@ -76,7 +76,7 @@ class WindowRelay:
             return DeliveryReceipt(alert)
         # Capture starts before the sync, so that a slow or full disk costs none of the look-back.
         replies, is_synced = await asyncio.gather(
-            self._call_readouts(needs_confirmation=True),
+            self._call_readouts(needs_confirmation=True, alert=alert),
             self.alerts.wait_until_synced(alert, CALL_TIMEOUT_S if request.needs_sync else 0),
         )
         if not all(isinstance(reply, HeldSlots) for reply in replies):
@@ -84,7 +84,9 @@ class WindowRelay:
         slots = [slot for reply in replies if isinstance(reply, HeldSlots) for slot in reply.slots]
         return DeliveryReceipt(alert, slots, is_synced)
 
-    async def _call_readouts(self, needs_confirmation: bool = False) -> list[HeldSlots | BaseException]:
+    async def _call_readouts(
+        self, needs_confirmation: bool = False, alert: Alert | None = None
+    ) -> list[HeldSlots | BaseException]:
         server = self._get_spec().servers_by_name.get(self._server.name, self._server)
         update = self._link.schedule_update
         if update and update.schedule.version <= self._relayed_version and not needs_confirmation:
@@ -93,7 +95,7 @@ class WindowRelay:
         async def call_readout(address: Address) -> HeldSlots:
             connection = await self._peers.connect(address, CALL_TIMEOUT_S)
             # The list is built after the wait, so that a concurrent call cannot send an older one later.
-            request = SetWindows(self.alerts.list_windows(), update, needs_confirmation)
+            request = SetWindows(self.alerts.list_windows(), update, needs_confirmation, alert)
             return await connection.call(request, CALL_TIMEOUT_S)
 
         addresses = [node.address for node in iterate_server_nodes(server) if node.kind is NodeKind.READOUT]

@@ -3,7 +3,8 @@
 It carries alerts, and every schedule that etcd commits, whether for this server, another one or a controller. So a
 transition takes effect even if the controllers fail or are starved just after it. A request that opens a window waits
 for the writers' confirmation. The agents of servers that only run declared processes get the same messages, so that
-those processes learn of a dump, but no request waits for them.
+those processes learn of a dump, but no request waits for them. What an agent does not answer is also sent to its
+writers, which go on saving while it hangs.
 """
 
 import asyncio
@@ -15,12 +16,12 @@ from msgspec.structs import replace
 from runctl.api_server.context import ApiContext
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind, SlotId
-from runctl.model.spec import compute_quorum
+from runctl.model.spec import compute_quorum, list_server_nodes
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.membership import ScheduleUpdate
 from runctl.protocol.runs import GetUnrecordedAlerts, SetKeepalive
-from runctl.protocol.windows import DeliverWindows, DeliveryReceipt
+from runctl.protocol.windows import DeliverWindows, DeliveryReceipt, ShareWindows
 from runctl.runs.coverage import derive_schedule
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError, UnreachableError
@@ -79,6 +80,7 @@ class WindowDelivery:
         self._context = context
         self._peers = PeerPool(context.node_context.network)
         self._redeliveries: dict[tuple[str, bool], asyncio.Task[None]] = {}
+        self._writer_deliveries: set[asyncio.Task[None]] = set()
         # The schedule version that each agent last acknowledged.
         self._agent_versions: dict[Address, int] = {}
 
@@ -88,7 +90,7 @@ class WindowDelivery:
                 group.create_task(self._maintain_connections())
                 await self._forward_schedules(group)
         finally:
-            for task in self._redeliveries.values():
+            for task in (*self._redeliveries.values(), *self._writer_deliveries):
                 task.cancel()
             self._peers.close()
 
@@ -229,13 +231,24 @@ class WindowDelivery:
                     group.create_task(retry_agent(address))
 
     async def _send_windows(self, address: Address, request: DeliverWindows) -> DeliveryReceipt | None:
-        if request.update is None:
-            return await self._call_agent(address, request)
-        update = replace(request.update, present_tick=self._context.clock.get_present_tick())
+        update = request.update and replace(request.update, present_tick=self._context.clock.get_present_tick())
         receipt = await self._call_agent(address, replace(request, update=update))
-        if receipt:
+        if receipt is None:
+            self._start_writer_deliveries(address, ShareWindows([request.alert] if request.alert else [], update))
+        elif update:
             self._agent_versions[address] = update.schedule.version
         return receipt
+
+    def _start_writer_deliveries(self, agent_address: Address, message: ShareWindows) -> None:
+        async def send_message(address: Address) -> None:
+            with contextlib.suppress(TransportError):
+                (await self._peers.connect(address, CALL_TIMEOUT_S)).send(message)
+
+        for agent in self._context.spec.list_nodes(NodeKind.AGENT):
+            for writer in list_server_nodes(agent.server, NodeKind.READOUT) if agent.address == agent_address else ():
+                task = asyncio.create_task(send_message(writer.address))
+                self._writer_deliveries.add(task)
+                task.add_done_callback(self._writer_deliveries.discard)
 
     async def _call_agent(self, address: Address, request: Request[ReplyT]) -> ReplyT | None:
         connection = self._peers.get_connection(address)

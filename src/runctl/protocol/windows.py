@@ -1,6 +1,8 @@
 """The direct path, on which alerts and committed transitions reach the writers without a controller.
 
 API server --DeliverWindows--> agent --SetWindows--> readout process --CheckEpochs--> storage node
+
+A readout process sends ShareWindows to its peers, and so does an API server to the processes of a silent agent.
 """
 
 from msgspec import Struct
@@ -22,7 +24,7 @@ class DeliveryReceipt(Message):
 
 
 class DeliverWindows(Request[DeliveryReceipt]):
-    """From an API server to an agent: an alert, a schedule that etcd has committed, or both."""
+    """From an API server or a local daemon to an agent: an alert, a schedule that etcd has committed, or both."""
 
     alert: Alert | None = None
     # Whether the reply waits for the agent's disk. The agent syncs `alert` in either case.
@@ -47,6 +49,15 @@ class SetWindows(Request[HeldSlots]):
     update: ScheduleUpdate | None = None
     # If false, the reply lists no slots, and storage is not asked.
     needs_confirmation: bool = False
+    # The alert that the reply confirms.
+    alert: Alert | None = None
+
+
+class ShareWindows(Message):
+    """To a readout process, which may not get these from its agent."""
+
+    alerts: list[Alert]
+    update: ScheduleUpdate | None = None
 
 
 class SlotEpoch(Struct, frozen=True, array_like=True, gc=False):
@@ -64,3 +75,5 @@ class CheckEpochs(Request[EpochStatus]):
     """From a writer to a storage node: which of `epochs` has a fence retired? The reply does not wait for the disk."""
 
     epochs: list[SlotEpoch]
+    # The alert that the writer is about to confirm. The node gives it to its own agent.
+    alert: Alert | None = None

@@ -10,6 +10,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 
+from runctl.model.control import Alert
 from runctl.model.identifiers import SlotId
 from runctl.model.leases import Lease
 from runctl.node.signals import Broadcast
@@ -32,9 +33,12 @@ def is_lease_admitted(slot: SlotId, lease: Lease, statuses: Mapping[str, EpochSt
 
 
 async def confirm_leases(
-    leases: Mapping[SlotId, Lease], get_connection: Callable[[str], Connection | None]
+    leases: Mapping[SlotId, Lease], get_connection: Callable[[str], Connection | None], alert: Alert | None = None
 ) -> list[SlotId]:
-    """Return the slots of `leases` that storage admits. Each storage node gets one request."""
+    """Return the slots of `leases` that storage admits. Each storage node gets one request.
+
+    It carries `alert`, because a controller can fence `leases` only if it reaches a node that has admitted them.
+    """
     epochs_by_node: defaultdict[str, list[SlotEpoch]] = defaultdict(list)
     for slot, lease in leases.items():
         for replica in lease.nodeset:
@@ -45,7 +49,7 @@ async def confirm_leases(
     async def query_node(node: str) -> None:
         if connection := get_connection(node):
             with contextlib.suppress(TransportError):
-                statuses[node] = await connection.call(CheckEpochs(epochs_by_node[node]), EPOCH_CHECK_TIMEOUT_S)
+                statuses[node] = await connection.call(CheckEpochs(epochs_by_node[node], alert), EPOCH_CHECK_TIMEOUT_S)
         pending_nodes.remove(node)
         call_ended.notify()
 

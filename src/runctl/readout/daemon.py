@@ -9,8 +9,11 @@ from runctl.frontend.client import FrontendClient
 from runctl.frontend.clock import POLL_TIMEOUT_S, ProcessClock
 from runctl.frontend.replies import RingGeometry
 from runctl.frontend.witnesses import RECENTLY_ANSWERED, FrontendWitnesses
+from runctl.model.control import Alert
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
+from runctl.model.ticks import Tick
+from runctl.node.alert_forwarder import AlertForwarder
 from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -19,10 +22,11 @@ from runctl.protocol.clock import PollFrontend
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress, WakePeer
 from runctl.protocol.membership import GetRunStateCache, JoinCell, RunStateCacheReport, ScheduleUpdate
-from runctl.protocol.windows import HeldSlots, SetWindows
+from runctl.protocol.windows import HeldSlots, SetWindows, ShareWindows
 from runctl.readout.cells import CellMultiplexer
 from runctl.readout.confirmation import confirm_leases
 from runctl.readout.following import FollowerService
+from runctl.readout.shared_alerts import SharedAlerts
 from runctl.readout.slots import CaptureSet
 from runctl.runs.exclusions import add_alert_windows
 from runctl.transport.connection import Connection, Router
@@ -43,10 +47,17 @@ class Readout:
         self._witnesses = FrontendWitnesses(context)
         self._clock = ProcessClock(context)
         self._schedule: Schedule | None = None
+        self._agent_windows: list[Window] = []
+        self._shared_alerts = SharedAlerts()
+        self._alert_forwarder = AlertForwarder(context)
+        # The union of the agent's windows and those of the shared alerts.
         self._alert_windows: list[Window] = []
+        # The highest schedule version that this process has sent to its peers.
+        self._shared_version = 0
         self._assignment: Assignment | None = None
         self.slots = CaptureSet(context, self._link, self._create_frontend)
         self._followers = FollowerService(context.frontend_network, self._clock, lambda: self.slots.captures)
+        self.slots.peers.on_connect = self._send_shared_alerts
         self._link.on_leadership = self.slots.changed.notify
         self._link.on_schedule = self._set_schedule
         self._cells = CellLinks(context, self._link, router)
@@ -57,6 +68,7 @@ class Readout:
     async def run(self) -> None:
         router = Router(tolerates_idle_peers=True)
         router.add(SetWindows, self._set_windows)
+        router.add(ShareWindows, self._accept_shared_windows)
         router.add(GetPeerReport, self.slots.peers.build_report)
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self._link.run_state_cache))
@@ -72,6 +84,7 @@ class Readout:
                 self._group.create_task(self.slots.scheduler.run())
                 self._group.create_task(self.slots.scheduler.monitor_outages(self._witnesses))
                 self._group.create_task(self._clock.follow_controller(self._link.call))
+                self._group.create_task(self._alert_forwarder.run())
                 await self._report_progress()
         finally:
             listener.close()
@@ -97,28 +110,60 @@ class Readout:
         # A schedule normally arrives by both paths, and reconciling causes an extra read and flush.
         if update.schedule != self._schedule:
             self._schedule = update.schedule
+            self._shared_alerts.set_control(update.control)
             self._reconcile_slots()
 
     def _set_windows(self, _: Connection, request: SetWindows) -> HeldSlots | Awaitable[HeldSlots]:
         if request.update:
             self._link.accept_direct_schedule(request.update)
-        # The agent repeats the windows every second.
-        if request.alert_windows != self._alert_windows:
-            self._alert_windows = request.alert_windows
-            self._reconcile_slots()
-        return self._confirm_slots() if request.needs_confirmation else HeldSlots([])
+        self._agent_windows = request.alert_windows
+        self._share_windows([request.alert] if request.alert else [])
+        if not request.needs_confirmation:
+            return HeldSlots([])
+        # A controller that fails while it publishes a transition may have reached a standby and not its owner.
+        if request.update and request.update.schedule.version > self._shared_version and not request.alert:
+            self._shared_version = request.update.schedule.version
+            self.slots.peers.broadcast_message(ShareWindows([], request.update))
+        return self._confirm_slots(request.alert)
 
-    async def _confirm_slots(self) -> HeldSlots:
+    def _accept_shared_windows(self, _: Connection, message: ShareWindows) -> None:
+        if message.update:
+            self._link.accept_direct_schedule(message.update)
+        for alert in self._share_windows(message.alerts):
+            self._alert_forwarder.add_alert(alert)
+
+    def _share_windows(self, alerts: list[Alert]) -> list[Alert]:
+        """Capture those of `alerts` that are new, send them to the peers, and return them."""
+        if new_alerts := self._shared_alerts.add_alerts(alerts):
+            self.slots.peers.broadcast_message(ShareWindows(new_alerts))
+        self._refresh_alert_windows()
+        return new_alerts
+
+    def _send_shared_alerts(self, connection: Connection) -> None:
+        if alerts := self._shared_alerts.list_alerts():
+            connection.send(ShareWindows(alerts))
+
+    def _list_alert_windows(self) -> list[Window]:
+        shared_windows = [alert.build_window() for alert in self._shared_alerts.list_alerts()]
+        return list(dict.fromkeys([*self._agent_windows, *shared_windows]))
+
+    def _refresh_alert_windows(self) -> None:
+        # Each window arrives from every peer, and the agent repeats it every second.
+        if set(self._list_alert_windows()) != set(self._alert_windows):
+            self._reconcile_slots()
+
+    async def _confirm_slots(self, alert: Alert | None) -> HeldSlots:
         failed_states = {CaptureState.STORAGE_UNREACHABLE}
         # A front-end's failure is recorded as a loss. If this process is cut off instead, the other writers must know.
         if self._cells.home_cell not in self._multiplexer.answering_cells:
             failed_states.add(CaptureState.FRONTEND_UNREACHABLE)
         captures = self.slots.captures
         leases = {slot: capture.lease for slot, capture in captures.items() if capture.state not in failed_states}
-        return HeldSlots(await confirm_leases(leases, self.slots.get_storage_connection))
+        return HeldSlots(await confirm_leases(leases, self.slots.get_storage_connection, alert))
 
     def _reconcile_slots(self) -> None:
         if self._assignment and self._schedule:
+            self._alert_windows = self._list_alert_windows()
             schedule = add_alert_windows(self._schedule, self._alert_windows, self._assignment.grid_ticks)
             self._followers.prepare_assignment(schedule)
             self.slots.set_desired_state(self._assignment, schedule)
@@ -144,6 +189,9 @@ class Readout:
         for sequence in itertools.count():
             await self.slots.changed.wait(link.get_phase_delay(link.timing.progress_interval_s))
             elapsed_s, report_time = loop.time() - report_time, loop.time()
+            if self._assignment and (passed_tick := self._clock.get_passed_tick()):
+                self._shared_alerts.expire_alerts(Tick(passed_tick - self._assignment.ring_depth_ticks))
+                self._refresh_alert_windows()
             if self._schedule:
                 report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
                 await self._multiplexer.send_report(report)

@@ -19,6 +19,7 @@ from collections.abc import Callable, Container, Iterable, Mapping
 from runctl.model.identifiers import Address
 from runctl.model.jitter import JitterEstimator
 from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S, Timing
+from runctl.protocol.base import Message
 from runctl.protocol.leases import GetPeerReport, PeerReport, ReportProgress, SlotProgress, WakePeer
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
@@ -50,7 +51,9 @@ class PeerExchange:
         self._list_progress = list_progress
         self._on_report = on_report
         self._loop = asyncio.get_running_loop()
-        self._connections = StandingConnections(network, lambda _: self.request_report())
+        self._connections = StandingConnections(network, self._handle_connection_change)
+        # Called with each new connection to a peer.
+        self.on_connect: Callable[[Connection], None] = lambda connection: None
         self._addresses: Mapping[str, Address] = {}
         self._report_timer: asyncio.Handle | None = None
         self._report_time = 0.0
@@ -96,6 +99,10 @@ class PeerExchange:
     def handle_wake(self, _connection: Connection, _message: WakePeer) -> None:
         self._wake_time = self._loop.time()
         self.request_report()
+
+    def broadcast_message(self, message: Message) -> None:
+        for connection in filter(None, map(self._connections.get_connection, self._addresses)):
+            connection.send(message)
 
     def relay_report(self, report: ReportProgress, nodes: Container[str]) -> None:
         """Ask one peer among `nodes`, each in turn, to pass `report` on to the controller."""
@@ -145,6 +152,11 @@ class PeerExchange:
         self._deadlines[node] = self._loop.time() + timeout_s
         if not self._is_polling:
             self._update_deadline_timer()
+
+    def _handle_connection_change(self, node: str) -> None:
+        if connection := self._connections.get_connection(node):
+            self.on_connect(connection)
+        self.request_report()
 
     def _update_deadline_timer(self) -> None:
         deadline = min(self._deadlines.values(), default=math.inf)

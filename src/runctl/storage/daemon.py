@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 
 from runctl.capacity.probes import add_probe_handlers
 from runctl.model.timing import SCAN_INTERVAL_S, derive_commit_interval, derive_scrub_read_interval
+from runctl.node.alert_forwarder import AlertForwarder
 from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -19,7 +20,7 @@ from runctl.protocol.storage import (
     ReadLog,
     ReadRanges,
 )
-from runctl.protocol.windows import CheckEpochs
+from runctl.protocol.windows import CheckEpochs, EpochStatus
 from runctl.storage.copier import RangeCopier, read_ranges
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
@@ -29,7 +30,7 @@ from runctl.storage.log_format import LOG_DIRECTORY_NAME
 from runctl.storage.scrub import run_scrub
 from runctl.storage.service import StorageService
 from runctl.storage.space import SpaceAccount
-from runctl.transport.connection import Router
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, UnreachableError
 from runctl.transport.peers import PeerPool
 
@@ -56,6 +57,7 @@ class StorageDaemon:
         self.service = StorageService(disk, space, context.incarnation, dump_streams)
         self._peers = PeerPool(context.network)
         self._data_link = DataLinkMonitor(self._peers)
+        self._alert_forwarder = AlertForwarder(context)
         self._router = self._build_router(RangeCopier(self.service, self._peers))
         self._link = ControllerLink(context, self._router)
         self._link.on_connect = lambda connection: connection.send(self.build_report())
@@ -75,6 +77,7 @@ class StorageDaemon:
                 group.create_task(self._cells.run())
                 if context.node.server.data_host:
                     group.create_task(self._data_link.run())
+                group.create_task(self._alert_forwarder.run())
                 group.create_task(self._send_reports())
                 group.create_task(self._poll_settings())
                 group.create_task(self._maintain_files())
@@ -84,7 +87,7 @@ class StorageDaemon:
         router, service = Router(tolerates_idle_peers=True), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
         router.add(Fence, lambda _, request: service.fence_slots(request))
-        router.add(CheckEpochs, lambda _, request: service.check_epochs(request))
+        router.add(CheckEpochs, self._check_epochs)
         router.add(ReadLog, lambda _, request: service.read_log(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
         router.add(CopyRanges, lambda _, request: copier.copy_ranges(request))
@@ -92,6 +95,11 @@ class StorageDaemon:
         router.add(DataLinkPeers, lambda _, peers: self._data_link.set_peers(peers.addresses))
         add_probe_handlers(router, self._context)
         return router
+
+    def _check_epochs(self, _: Connection, request: CheckEpochs) -> EpochStatus:
+        if request.alert:
+            self._alert_forwarder.add_alert(request.alert)
+        return self.service.check_epochs(request)
 
     def build_report(self) -> StorageReport:
         service, space = self.service, self.service.log.space
