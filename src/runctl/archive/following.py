@@ -4,7 +4,9 @@ import asyncio
 import heapq
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import NamedTuple
 
+from runctl.archive.background_reads import BackgroundReads
 from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
@@ -19,6 +21,8 @@ _POLL_INTERVAL_S = 0.2
 # No read of a batch starts once it has this size.
 BATCH_BYTES = 8 * 2**20
 _BATCH_CONCURRENCY = 32
+# After this long, a batch goes on without its archived ranges.
+ARCHIVE_WAIT_S = 2.0
 
 Logs = Mapping[LogId, SavedLog]
 
@@ -96,19 +100,60 @@ def iterate_readable_ranges(logs: Logs, unread: Iterable[LogRange]) -> Iterator[
                 yield LogRange(slot, stream, *tick_range)
 
 
-async def read_batch(logs: Logs, ranges: Iterable[LogRange]) -> list[Block]:
-    """Return a prefix of each of the oldest `ranges`. One that cannot be read is left out, and delays no other."""
+class SavedBatch(NamedTuple):
+    blocks: list[Block]
+    # A read failed or is overdue. Another API server may reach its copies.
+    is_partial: bool
+
+
+class SavedBatchReader:
+    """Reads the archive in the background, because a cut surface link costs seconds for each archived range."""
+
+    def __init__(self) -> None:
+        self._archive_reads = BackgroundReads(ARCHIVE_WAIT_S)
+
+    def close(self) -> None:
+        self._archive_reads.close()
+
+    async def read_batch(self, logs: Logs, unread: Iterable[LogRange]) -> SavedBatch:
+        """Return prefixes of the readable parts of `unread`. Later ticks pass an archived range only if that fails."""
+
+        async def read_archived_ranges() -> list[Block]:
+            return (await _read_oldest_ranges(logs, archived)).blocks
+
+        archived: list[LogRange] = []
+        underground: list[LogRange] = []
+        for log_range in iterate_readable_ranges(logs, unread):
+            is_archived = log_range.start_tick < logs[log_range.slot, log_range.stream].layout.trimmed_tick
+            (archived if is_archived else underground).append(log_range)
+        archived_blocks = await self._archive_reads.take_blocks(archived, read_archived_ranges)
+        if is_archive_overdue := bool(archived) and not archived_blocks:
+            for log_range in archived:
+                trimmed_tick = logs[log_range.slot, log_range.stream].layout.trimmed_tick
+                if trimmed_tick < log_range.end_tick:
+                    underground.append(log_range._replace(start_tick=trimmed_tick))
+        blocks, is_partial = await _read_oldest_ranges(logs, underground)
+        return SavedBatch(sort_blocks([*archived_blocks, *blocks]), is_partial or is_archive_overdue)
+
+
+def sort_blocks(blocks: Iterable[Block]) -> list[Block]:
+    return sorted(blocks, key=lambda block: (block.slot, block.start_tick))
+
+
+async def _read_oldest_ranges(logs: Logs, ranges: Iterable[LogRange]) -> SavedBatch:
+    """Return a prefix of each of the oldest `ranges`. One that cannot be read is left out."""
     remaining = [(log_range.start_tick, log_range) for log_range in ranges]
     heapq.heapify(remaining)
     batch: list[Block] = []
-    byte_count = 0
+    byte_count, is_partial = 0, False
 
     async def read_remaining_ranges() -> None:
-        nonlocal byte_count
+        nonlocal byte_count, is_partial
         while remaining and byte_count < BATCH_BYTES:
             _, log_range = heapq.heappop(remaining)
             blocks = await _read_prefix(logs[log_range.slot, log_range.stream], log_range)
             batch.extend(blocks)
+            is_partial |= not blocks
             byte_count += sum(block.size_bytes for block in blocks)
             if blocks and (next_tick := blocks[-1].end_tick) < log_range.end_tick:
                 heapq.heappush(remaining, (next_tick, log_range._replace(start_tick=next_tick)))
@@ -116,7 +161,7 @@ async def read_batch(logs: Logs, ranges: Iterable[LogRange]) -> list[Block]:
     async with asyncio.TaskGroup() as group:
         for _ in range(min(_BATCH_CONCURRENCY, len(remaining))):
             group.create_task(read_remaining_ranges())
-    return sorted(batch, key=lambda block: (block.slot, block.start_tick))
+    return SavedBatch(batch, is_partial)
 
 
 async def _read_prefix(log: SavedLog, log_range: LogRange) -> list[Block]:

@@ -6,12 +6,12 @@ does not stop the trigger as well.
 """
 
 import asyncio
-import contextlib
 from collections import defaultdict
 from collections.abc import Callable
 
+from runctl.archive.background_reads import BackgroundReads
 from runctl.archive.follower_source import FollowerSource
-from runctl.archive.following import BATCH_BYTES, iterate_readable_ranges, read_batch
+from runctl.archive.following import BATCH_BYTES, SavedBatchReader, sort_blocks
 from runctl.archive.ring_reader import RingBatch, RingReader
 from runctl.frontend.clock import ProcessClock
 from runctl.frontend.replies import RingGeometry
@@ -34,8 +34,11 @@ from runctl.model.ticks import (
 from runctl.node.context import NodeContext
 from runctl.protocol.following import BACKLOG_AGE_TICKS
 from runctl.protocol.frontend import MAX_LATENCY_TICKS
-from runctl.transport.errors import TransportError, UnreachableError
+from runctl.transport.errors import UnreachableError
 from runctl.transport.peers import PeerPool
+
+# The rings' data waits at most this long for that of other sources.
+STORAGE_WAIT_S = 0.05
 
 
 class LiveSource:
@@ -50,9 +53,13 @@ class LiveSource:
         # The readers are rebuilt when the spec changes, because it gives their routes.
         self._readers: dict[Address, RingReader] = {}
         self._readers_spec: ClusterSpec | None = None
+        self._saved_reader = SavedBatchReader()
+        self._expired_reads = BackgroundReads(STORAGE_WAIT_S)
 
     def close(self) -> None:
         self._frontend_peers.close()
+        self._saved_reader.close()
+        self._expired_reads.close()
 
     async def read_batch(self, unread: list[LogRange]) -> list[Block]:
         """Return parts of `unread`, by slot and tick. Raise UnreachableError if this server can read no ring."""
@@ -83,10 +90,8 @@ class LiveSource:
         if groups and not any(ring_batches):
             # The fault may be this server's link. The error sends the client to another API server.
             raise UnreachableError(f"the API server on {self._server_name} cannot read the ring of any followed slot")
-        if expired:
-            with contextlib.suppress(TransportError):
-                blocks += await self._read_expired_ranges(expired)
-        return sorted(blocks, key=lambda block: (block.slot, block.start_tick))
+        blocks += await self._expired_reads.take_blocks(expired, lambda: self._read_expired_ranges(expired))
+        return sort_blocks(blocks)
 
     def _get_readers(self, spec: ClusterSpec) -> dict[Address, RingReader]:
         if spec is not self._readers_spec:
@@ -105,14 +110,13 @@ class LiveSource:
     async def _read_expired_ranges(self, expired: list[LogRange]) -> list[Block]:
         """A requested tick that is not saved yet stays unread, because a writer may still hold it in memory."""
         logs = await self._saved.open_logs(expired)
-        readable = list(iterate_readable_ranges(logs, expired))
         blocks = []
         for slot, stream, start_tick, end_tick in expired:
             if log := logs.get((slot, stream)):
                 undecided = clip_ranges([*log.layout.pending, (log.layout.saved_tick, MAX_TICK)], start_tick, end_tick)
                 unrequested = intersect_ranges(undecided, log.unrequested_ranges)
                 blocks += [build_gap_block(slot, stream, Gap(*part, GapReason.NOT_REQUESTED)) for part in unrequested]
-        return blocks + await read_batch(logs, readable)
+        return blocks + (await self._saved_reader.read_batch(logs, expired)).blocks
 
 
 def _list_expired_ranges(ranges: list[LogRange], ring_batch: RingBatch) -> list[LogRange]:

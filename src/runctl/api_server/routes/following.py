@@ -13,7 +13,7 @@ from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
-from runctl.archive.following import iterate_readable_ranges, read_batch
+from runctl.archive.following import iterate_readable_ranges
 from runctl.model.blocks import Block, LogRange
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, to_seconds
@@ -54,7 +54,7 @@ async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s
     else:
         logs = await reads.saved.open_logs(unread)
     async with context.get_service(ReadQueues).log_reads.admit_read():
-        return await read_batch(logs, iterate_readable_ranges(logs, unread))
+        return (await reads.batches.read_batch(logs, unread)).blocks
 
 
 async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
