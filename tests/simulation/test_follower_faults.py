@@ -2,11 +2,17 @@
 
 import asyncio
 
+import pytest
+
+from runctl.archive.ring_reader import RingReader
 from runctl.archive.source import SavedLog
 from runctl.log.reader import UnreadableRangeError
+from runctl.model.blocks import build_gap_block
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import to_seconds, to_ticks
-from tests.simulation.scenario import run_script
-from tests.simulation.test_followers import Follower
+from runctl.sim.faults import FaultKind
+from tests.simulation.scenario import run_script, settle_runs
+from tests.simulation.test_followers import Follower, describe_origin
 
 
 def test_unreadable_backlog_delays_no_batch_of_the_rings(monkeypatch):
@@ -31,3 +37,42 @@ def test_unreadable_backlog_delays_no_batch_of_the_rings(monkeypatch):
         await follower.follow_slots(10)
 
     run_script(play_script)
+
+
+def test_saved_ticks_that_a_restarted_frontend_lacks_come_from_storage(monkeypatch):
+    read_ranges = RingReader.read_ranges
+
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=True)
+        await asyncio.sleep(3)
+        boot_tick = cluster.get_present_tick()
+
+        async def read_restarted_ring(*arguments):
+            batch = await read_ranges(*arguments)
+            for index, block in enumerate(batch.blocks):
+                if block.end_tick <= boot_tick:
+                    gap = Gap(block.start_tick, block.end_tick, GapReason.FRONTEND_DOWN)
+                    batch.blocks[index] = build_gap_block(block.slot, block.stream, gap)
+            return batch
+
+        monkeypatch.setattr(RingReader, "read_ranges", read_restarted_ring)
+        await follower.follow_slots(4)
+        assert set(map(describe_origin, follower.records[1])) == {"storage", "ring"}
+
+    run_script(play_script)
+
+
+@pytest.mark.parametrize("has_open_run", [True, False])
+def test_dead_link_comes_as_a_gap_without_delay(has_open_run):
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        if not has_open_run:
+            await settle_runs(cluster, operator)
+        follower = Follower(cluster, live=True)
+        period = cluster.inject_frontend_fault(FaultKind.FRONTEND_LINK_DOWN, slots=[1])
+        await follower.follow_slots(4)
+        cluster.end_frontend_fault(period)
+        assert describe_origin(follower.records[1][-1]) is GapReason.FRONTEND_DOWN
+
+    run_script(play_script, is_tolerated=False)

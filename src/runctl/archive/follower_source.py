@@ -158,11 +158,17 @@ class FollowerSource(DataSource):
         """Return the logs whose writers have yet to save a requested tick before `backlog_tick`."""
         backlogged = set()
         for log_id, tails in (await self._writers.fetch_tails(dict.fromkeys(log_ids, MAX_TICK))).items():
-            requested = merge_ranges(part for tail in tails for part in tail.requested_ranges)
-            settled = [part for tail in tails for part in tail.settled_ranges]
-            if subtract_ranges(clip_ranges(requested, MIN_TICK, backlog_tick), settled):
+            if clip_ranges(_list_due_ranges(tails), MIN_TICK, backlog_tick):
                 backlogged.add(log_id)
         return backlogged
+
+    async def find_unsaved_ranges(self, start_ticks: dict[LogId, Tick]) -> dict[LogId, list[TickRange]]:
+        """Return the recent ticks that the writers have lost, or that no window requests. Silent logs are left out."""
+        unsaved = {}
+        for log_id, tails in (await self._writers.fetch_tails(start_ticks)).items():
+            saved = list_extent_ranges(extent for tail in tails for extent in tail.extents)
+            unsaved[log_id] = subtract_ranges([(start_ticks[log_id], MAX_TICK)], [*saved, *_list_due_ranges(tails)])
+        return unsaved
 
     def _locate_nodes(self, tails: list[LogTail]) -> LogLayoutList:
         """Return the addresses of the storage nodes that `tails` name, except those that accept no connection."""
@@ -208,3 +214,9 @@ class FollowerSource(DataSource):
         holes = clip_ranges(log.unrequested_ranges, MIN_TICK, saved_tick)
         log.unlocated_ranges = subtract_ranges(merge_ranges([*settled, *holes]), located)
         return log
+
+
+def _list_due_ranges(tails: list[LogTail]) -> list[TickRange]:
+    """Return the requested ticks that no writer has saved or lost yet."""
+    requested = [part for tail in tails for part in tail.requested_ranges]
+    return subtract_ranges(requested, [part for tail in tails for part in tail.settled_ranges])

@@ -6,6 +6,7 @@ does not stop the trigger as well.
 """
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -34,7 +35,7 @@ from runctl.model.ticks import (
 from runctl.node.context import NodeContext
 from runctl.protocol.following import BACKLOG_AGE_TICKS
 from runctl.protocol.frontend import MAX_LATENCY_TICKS
-from runctl.transport.errors import UnreachableError
+from runctl.transport.errors import TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
 
 # The rings' data waits at most this long for that of other sources.
@@ -55,11 +56,13 @@ class LiveSource:
         self._readers_spec: ClusterSpec | None = None
         self._saved_reader = SavedBatchReader()
         self._expired_reads = BackgroundReads(STORAGE_WAIT_S)
+        self._gap_reads = BackgroundReads(STORAGE_WAIT_S)
 
     def close(self) -> None:
         self._frontend_peers.close()
         self._saved_reader.close()
         self._expired_reads.close()
+        self._gap_reads.close()
 
     async def read_batch(self, unread: list[LogRange]) -> list[Block]:
         """Return parts of `unread`, by slot and tick. Raise UnreachableError if this server can read no ring."""
@@ -90,8 +93,16 @@ class LiveSource:
         if groups and not any(ring_batches):
             # The fault may be this server's link. The error sends the client to another API server.
             raise UnreachableError(f"the API server on {self._server_name} cannot read the ring of any followed slot")
-        blocks += await self._expired_reads.take_blocks(expired, lambda: self._read_expired_ranges(expired))
-        return sort_blocks(blocks)
+        gaps = {
+            LogRange(block.slot, block.stream, block.start_tick, block.end_tick): block.gap_reason
+            for block in blocks
+            if block.gap_reason
+        }
+        expired_blocks, gap_blocks = await asyncio.gather(
+            self._expired_reads.take_blocks(expired, lambda: self._read_expired_ranges(expired)),
+            self._gap_reads.take_blocks(list(gaps), lambda: self._resolve_ring_gaps(gaps)),
+        )
+        return sort_blocks([*(block for block in blocks if not block.gap_reason), *expired_blocks, *gap_blocks])
 
     def _get_readers(self, spec: ClusterSpec) -> dict[Address, RingReader]:
         if spec is not self._readers_spec:
@@ -106,6 +117,23 @@ class LiveSource:
         """Return a tick before which a front-end that was not read certainly holds nothing."""
         passed_tick = self._clock.get_passed_tick() or MIN_TICK
         return floor_to_grid(passed_tick - geometry.depth_ticks - MAX_LATENCY_TICKS, geometry.grid_ticks)
+
+    async def _resolve_ring_gaps(self, gaps: dict[LogRange, GapReason]) -> list[Block]:
+        """A front-end that has restarted reports its whole ring as a gap, also the ticks that a writer read before."""
+        start_ticks = {(slot, stream): start_tick for slot, stream, start_tick, _ in sorted(gaps, reverse=True)}
+        unsaved = await self._saved.find_unsaved_ranges(start_ticks)
+        blocks, possibly_saved = [], []
+        for (slot, stream, start_tick, end_tick), reason in gaps.items():
+            confirmed = clip_ranges(unsaved.get((slot, stream), []), start_tick, end_tick)
+            blocks += [build_gap_block(slot, stream, Gap(*part, reason)) for part in confirmed]
+            # The rest of a partly confirmed gap waits for the next batch. In a lasting gap it is the newest part,
+            # which the writers are about to confirm too.
+            if not confirmed:
+                possibly_saved.append(LogRange(slot, stream, start_tick, end_tick))
+        if possibly_saved:
+            with contextlib.suppress(TransportError):
+                blocks += await self._read_expired_ranges(possibly_saved)
+        return blocks
 
     async def _read_expired_ranges(self, expired: list[LogRange]) -> list[Block]:
         """A requested tick that is not saved yet stays unread, because a writer may still hold it in memory."""
