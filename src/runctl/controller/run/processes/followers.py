@@ -86,11 +86,12 @@ class FollowerMonitor:
         replica_counts = {process.name: process.replicas for process in self._membership.spec.processes}
         is_current, lag_limit_s = self.are_checkpoints_current(), derive_lag_limit_s(self._membership.spec)
         scan_tick = self._clock.get_present_tick() or MIN_TICK
-        checkpoints = {}
+        checkpoints, process_names = {}, {}
         for key, checkpoint in sorted(self.checkpoints.values.items()):
             process, index = parse_replica_key(CHECKPOINTS, key)
             if index < replica_counts.get(process, 0):
-                checkpoints[format_replica_name(process, index)] = checkpoint
+                name = format_replica_name(process, index)
+                checkpoints[name], process_names[name] = checkpoint, process
         await self._fetch_saved_lags(checkpoints)
         for name, checkpoint in checkpoints.items():
             if checkpoint.is_live:
@@ -100,7 +101,7 @@ class FollowerMonitor:
             # A follower that hangs between runs has no saved data to fall behind on.
             if (silence_s := self._measure_silence(name, checkpoint)) > lag_limit_s:
                 lag_s = max(lag_s, silence_s)
-            statuses.append(FollowerStatus(name, process, len(checkpoint.unread), lag_s))
+            statuses.append(FollowerStatus(name, process_names[name], len(checkpoint.unread), lag_s))
             processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
             progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current)
             await asyncio.sleep(0)
