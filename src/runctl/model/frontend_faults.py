@@ -20,6 +20,10 @@ class FrontendFault(StrEnum):
         return _DESCRIPTIONS[self]
 
     @property
+    def condition_key(self) -> str:
+        return f"slots_frontend_{self}"
+
+    @property
     def blocks_reading(self) -> bool:
         """With any other fault, the data is still read and saved."""
         return self not in (FrontendFault.PAYLOAD_CHECKSUM, FrontendFault.LATENCY)

@@ -10,8 +10,9 @@ from runctl.controller.run.processes.followers import FollowerMonitor
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.model.control import ControlRecord
 from runctl.model.followers import Checkpoint
-from runctl.model.health import Health
+from runctl.model.health import Condition, Health
 from runctl.model.identifiers import Stream
+from runctl.model.schedule import Exclusion
 from runctl.model.ticks import MAX_TICK, to_ticks
 from tests.support.api_server import CONFIG_TEXT
 
@@ -46,3 +47,15 @@ def list_conditions(lags_s, control=None, cell_conditions=(), duration_s=1):
 def test_lag_is_attributed_to_its_own_process():
     assert list_conditions({"trigger": [30], "waveforms": [0]}) == TRIGGER_BEHIND
     assert list_conditions({"monitor": [30], "trigger": [0]}) == {"follower_behind/monitor": Health.HEALTHY}
+
+
+def test_excluded_slot_does_not_make_the_trigger_behind():
+    control = ControlRecord(exclusions=(Exclusion(slots=frozenset({1}), start_tick=0, operator="admin"),))
+    assert list_conditions({"trigger": [0, 10]}, control) == {}
+    assert list_conditions({"trigger": [10, 10]}, control) == TRIGGER_BEHIND
+
+
+def test_only_a_fault_that_blocks_reading_explains_the_lag_of_its_slot():
+    for fault, expected in [("chunk_checksum", {}), ("payload_checksum", TRIGGER_BEHIND)]:
+        condition = Condition(key=f"slots_frontend_{fault}", health=Health.AT_RISK, cause="", remedy="", slots=(1,))
+        assert list_conditions({"trigger": [0, 10]}, cell_conditions=[condition]) == expected

@@ -164,7 +164,7 @@ class SlotHealth:
         fault = report.frontend_fault if report else None
         if fault and state in (CaptureState.CAPTURING, CaptureState.FRONTEND_UNREACHABLE):
             health = Health.AT_RISK if state is CaptureState.CAPTURING else Health.DEGRADED
-            return Diagnosis(f"slots_frontend_{fault}", health, fault.description, FRONTEND_REMEDY)
+            return Diagnosis(fault.condition_key, health, fault.description, FRONTEND_REMEDY)
         if state is CaptureState.UNOWNED and not self._membership.is_silence_conclusive():
             return OUTCOME_DIAGNOSES[SlotOutcome.UNREPORTED]
         if state in (CaptureState.UNOWNED, CaptureState.RECOVERING) and not self._store.is_reachable:

@@ -17,17 +17,20 @@ from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replic
 from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.model.followers import Checkpoint, FollowerStatus, derive_lag_limit_s, find_live_position
+from runctl.model.frontend_faults import FrontendFault
 from runctl.model.health import Condition, Health, format_names
-from runctl.model.identifiers import Address, CellId
+from runctl.model.identifiers import Address, CellId, SlotId
 from runctl.model.processes import format_replica_name
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds, to_ticks
 from runctl.protocol.cells import FollowerLags, MeasureFollowerLags
+from runctl.runs.exclusions import collect_slots, list_active_exclusions
 from runctl.runs.transitions import get_partition_spec
 from runctl.transport.errors import TransportError
 
 SCAN_INTERVAL_S = 1.0
 # Followers go on working while etcd is down, but their checkpoints show that only this long after it has returned.
 CHECKPOINT_RECOVERY_S = 3.0
+_UNREADABLE_SLOT_KEYS = {fault.condition_key for fault in FrontendFault if fault.blocks_reading}
 
 
 class FollowerMonitor:
@@ -53,6 +56,8 @@ class FollowerMonitor:
         self._saved_lags: dict[CellId, FollowerLags] = {}
         # The last monotonic time at which each front-end was faulty.
         self._fault_times: dict[Address, float] = {}
+        # The same for each slot that was unreadable or excluded.
+        self._unreadable_times: dict[SlotId, float] = {}
         # The present tick at which `progress` was measured.
         self._scan_tick = MIN_TICK
         self.statuses: list[FollowerStatus] = []
@@ -131,10 +136,13 @@ class FollowerMonitor:
         return now - self._heartbeats[name][1]
 
     def _compute_live_lag(self, checkpoint: Checkpoint) -> float:
-        """A slot whose front-end is faulty trails through no fault of the follower, and has an alarm of its own."""
-        clock, spec = self._clock, self._membership.spec
-        if (present_tick := clock.get_present_tick()) is None:
+        if (present_tick := self._clock.get_present_tick()) is None:
             return 0.0
+        return to_seconds(max(0, present_tick - find_live_position(checkpoint, self._collect_ignored_slots())))
+
+    def _collect_ignored_slots(self) -> set[SlotId]:
+        """Return the slots that can trail through no fault of a follower. Each has an alarm or an exclusion."""
+        clock, spec = self._clock, self._membership.spec
         fault_times = [*clock.invalid_reply_times.items()]
         fault_times += [(address, time) for address, (time, _error) in clock.latest_errors.items()]
         start_time = get_monotonic_time() - CHECKPOINT_RECOVERY_S
@@ -143,7 +151,17 @@ class FollowerMonitor:
         ignored_slots = {
             slot.slot for slot in spec.slots if self._fault_times.get(slot.frontend, -math.inf) > start_time
         }
-        return to_seconds(max(0, present_tick - find_live_position(checkpoint, ignored_slots)))
+        unreadable_slots = {
+            slot
+            for summary in self._cells.list_current_summaries().values()
+            for condition in summary.conditions
+            if condition.key in _UNREADABLE_SLOT_KEYS
+            for slot in condition.slots
+        }
+        # These stay ignored briefly after a repair or an `include`, until the next checkpoint shows their recovery.
+        unreadable_slots |= collect_slots(list_active_exclusions(self._store.control))
+        self._unreadable_times |= dict.fromkeys(unreadable_slots, get_monotonic_time())
+        return ignored_slots | {slot for slot, time in self._unreadable_times.items() if time > start_time}
 
     def list_conditions(self) -> Iterator[Condition]:
         yield from self._list_lag_conditions()
