@@ -70,7 +70,10 @@ def redistribute_slots(
     initial_tick: Tick,
 ) -> dict[int, UnreadRanges]:
     """Return the positions of all replicas after replica `index` has reported its own and has taken its share."""
-    known = {slot: [(initial_tick, MAX_TICK)] for slot in assignment}
+    # A slot that no checkpoint has may have been added while the process was down, and so have data since then.
+    stored_ticks = (unread[slot][-1][0] for unread in stored.values() for slot in assignment if unread.get(slot))
+    start_tick = min([initial_tick, *stored_ticks])
+    known = {slot: [(start_tick, MAX_TICK)] for slot in assignment}
     held_slots = {slot for unread in stored.values() for slot in unread}
     for unread in (*stored.values(), stored.get(index, {}), reported):
         known.update(unread)

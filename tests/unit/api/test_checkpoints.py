@@ -65,3 +65,9 @@ def test_no_slot_is_dropped_or_advanced_whatever_replica_counts_the_servers_see(
         assert stored[index].keys() >= set(followed[index])
         assert {slot for unread in stored.values() for slot in unread} == set(range(6))
         assert all(unread[slot][0][0] <= processed_ticks[slot] for unread in stored.values() for slot in unread)
+
+
+def test_slot_that_was_added_while_the_follower_was_down_starts_at_its_checkpoint():
+    stored = {0: {0: [(100, MAX_TICK)], 7: [(5, MAX_TICK)]}}
+    positions = redistribute_slots(stored, assign_slots([0, 1], 1), 0, stored[0], initial_tick=900)
+    assert positions == {0: {0: [(100, MAX_TICK)], 1: [(100, MAX_TICK)]}}
