@@ -46,9 +46,9 @@ def decode_state(text: str) -> Any:
 
 def _convert_value(value: Any, container_indexes: dict[int, int]) -> object:
     """Return `value` in JSON's types. `container_indexes` numbers the mutable containers visited so far, by `id`."""
-    if value is None or isinstance(value, (int, float, str)):
-        return value
     value_type = type(value)
+    if value is None or value_type in (bool, int, float, str):
+        return value
     if value_type in (list, set, *_MAPPING_TYPES):
         if id(value) in container_indexes:
             return {"$ref": container_indexes[id(value)]}

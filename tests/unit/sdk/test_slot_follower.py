@@ -81,6 +81,7 @@ def test_container_that_is_stored_twice_returns_as_one():
     [
         (defaultdict(lambda: 1), "default_factory"),
         (object(), "type object"),
+        (GapReason.RING_OVERRUN, "type GapReason"),
         (SavedFragment(0, 1, 0, b""), "type SavedFragment"),
         ([0] * 10**5, "limit"),
     ],
