@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
+from functools import partial
 
 import pytest
 
@@ -28,13 +29,15 @@ RUN_AGE_S = 35
 class ReplyRecorder:
     def __init__(self, cluster, operator):
         self._cluster, self._call, self._cells = cluster, operator.controller.call, operator.controller.cells
+        self._peers = operator.peers
         self.server_states, self.headrooms_s, self.reverted_gaps = set(), [], []
         self.slot_states, self.latest_gap_reasons = set(), set()
         self._saved_ticks = defaultdict(int)
 
     @contextlib.contextmanager
     def record_replies(self):
-        fetchers = self._fetch_servers, self._fetch_headrooms, self._fetch_progress
+        fetchers = [self._fetch_servers, self._fetch_headrooms, self._fetch_progress]
+        fetchers += [partial(self._fetch_late_servers, node.address) for node in self._cluster.spec.list_controllers()]
         tasks = [asyncio.create_task(self._repeat_fetch(fetch)) for fetch in fetchers]
         yield
         for task in tasks:
@@ -49,6 +52,10 @@ class ReplyRecorder:
     async def _fetch_servers(self):
         self.server_states |= {server.state for server in (await self._call(GetServers())).servers}
         self.server_states |= {disk.state for disk in (await self._call(GetDisks())).disks}
+
+    async def _fetch_late_servers(self, address):
+        """A starved controller needs longer for most replies than the ordinary client waits."""
+        self.server_states |= {server.state for server in (await self._peers.call(address, GetServers(), 30)).servers}
 
     async def _fetch_headrooms(self):
         self.headrooms_s.append((await self._call(GetHealth())).min_ring_headroom_s)
