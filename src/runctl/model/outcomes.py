@@ -52,6 +52,8 @@ class SlotObservation(Struct, frozen=True, kw_only=True, gc=False):
     is_readable: bool = True
     # The time that the report took to arrive.
     report_age_s: float = 0.0
+    # The part of `unsaved_age_s` that a tick may take to reach the ring.
+    frontend_latency_s: float = 0.0
 
 
 class HeadroomHistory:
@@ -134,7 +136,8 @@ class OutcomeTracker:
         if history.report_time - history.progress_time >= derive_stall_timeout(timing):
             self._expiry_times[slot, SlotOutcome.STALLED] = now + CLEAR_DELAY_S
         # A slot that has saved all but its latest ticks is not losing headroom.
-        if observation.unsaved_age_s <= noise_s and observation.ring_headroom_s > 2 * OVERRUN_HORIZON_S:
+        is_current = observation.unsaved_age_s <= noise_s + observation.frontend_latency_s
+        if is_current and observation.ring_headroom_s > 2 * OVERRUN_HORIZON_S:
             return
         if history.headroom.predict_headroom(OVERRUN_HORIZON_S) <= 0:
             self._expiry_times[slot, SlotOutcome.OVERRUNNING] = now + CLEAR_DELAY_S

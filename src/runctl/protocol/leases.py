@@ -94,6 +94,13 @@ class SlotProgress(Struct, array_like=True, gc=False):
     report_tick: Tick = MAX_TICK
     # The ticks that leave the ring during the front-end's latest outage. Their loss counts as `frontend_down`.
     outage_range: TickRange | None = None
+    # The part of `unsaved_age_s` that a tick may take to reach the ring.
+    frontend_latency_s: float = 0.0
+
+    @property
+    def backlog_s(self) -> float:
+        """The part of `unsaved_age_s` that a faster writer could avoid."""
+        return max(0.0, self.unsaved_age_s - self.frontend_latency_s)
 
 
 class PeerReport(Message, array_like=True):
@@ -130,7 +137,7 @@ class ReportProgress(Request[Done]):
     late_nodes: list[str] = []
     # The storage nodes of its leases that do not answer this process, whether or not it is appending to them.
     unreachable_nodes: list[str] = []
-    # How long the oldest unsaved tick of the slots that no other writer precedes it in has been waiting.
+    # How long the oldest unsaved tick of the slots that no other writer precedes it in has been in the ring.
     backlog_s: float = 0.0
     # None while the process saves what it reads in time.
     bottleneck: Bottleneck | None = None

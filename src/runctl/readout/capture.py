@@ -72,7 +72,8 @@ class SlotCapture:
         self.spec = slot.spec
         self.lease = lease
         self.writers = {stream: LogWriter(slot.spec.slot, stream, lease) for stream in slot.spec.streams}
-        # The process keeps these six current.
+        # The process keeps these seven current.
+        self.frontend_latency_s = 0.0
         self.frontend_fault: FrontendFault | None = None
         # The ticks that leave the ring during the front-end's latest outage.
         self.outage_range: TickRange | None = None
@@ -154,9 +155,14 @@ class SlotCapture:
     def _summarize_peer_reports(self) -> None:
         self.is_preceded, self._peer_age_s = False, -math.inf
         for node, report in self._peer_reports.items():
-            self._peer_age_s = max(self._peer_age_s, report.unsaved_age_s)
+            self._peer_age_s = max(self._peer_age_s, report.backlog_s)
             if self.peers.get(node) and report.state in WORKING_STATES:
                 self.is_preceded = True
+
+    @property
+    def backlog_s(self) -> float:
+        """The part of `unsaved_age_s` that a faster writer could avoid."""
+        return max(0.0, self.unsaved_age_s - self.frontend_latency_s)
 
     @property
     def has_saving_peer(self) -> bool:
@@ -340,6 +346,7 @@ class SlotCapture:
             claim_age_s=self.measure_claim_age(now),
             report_tick=report_tick,
             outage_range=self.outage_range,
+            frontend_latency_s=self.frontend_latency_s,
         )
 
     def _list_held_ranges(self, writer: LogWriter) -> list[TickRange]:

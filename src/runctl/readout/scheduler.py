@@ -21,7 +21,7 @@ from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S, MIN_TIMER_DELAY_S, STALL_TIMEOUT_S
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
-from runctl.protocol.frontend import RingData, RingRead
+from runctl.protocol.frontend import MAX_LATENCY_TICKS, RingData, RingRead
 from runctl.protocol.leases import Bottleneck
 from runctl.readout.capture import MAX_READ_STEP_BYTES, MIN_READ_STEP_BYTES, READ_STEP_S, SlotCapture
 from runctl.readout.claims import HELP_DELAY_S, BacklogHistory, Demand, Pace, grant_demands, limit_slots, select_help
@@ -219,7 +219,7 @@ class ReadScheduler:
         late_roles = {
             capture.lease.role
             for capture in leading
-            if capture.is_leading and not capture.is_blocked and capture.unsaved_age_s >= max_age_s
+            if capture.is_leading and not capture.is_blocked and capture.backlog_s >= max_age_s
         }
         leading.sort(
             key=lambda capture: (
@@ -402,6 +402,10 @@ class ReadScheduler:
                 self._await_window_end(read, data)
         if data:
             source.lag_s = to_seconds(max(data.max_latency_ticks or 0, request_tick - data.newest_tick))
+            # A front-end need not state its latency.
+            latency_ticks = max(data.max_latency_ticks or 0, data.present_tick - data.newest_tick - self.grid_ticks)
+            for capture in source.captures:
+                capture.frontend_latency_s = to_seconds(min(latency_ticks, MAX_LATENCY_TICKS))
         self._record_overruns(source)
         if not reads and any(client.is_suspected(capture.spec) for capture in source.captures):
             self._refresh_states()

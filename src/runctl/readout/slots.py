@@ -123,7 +123,7 @@ class CaptureSet:
             idle_epochs,
             late_nodes=self._replicator.list_late_nodes(),
             unreachable_nodes=self._replicator.list_unreachable_nodes(),
-            backlog_s=max([capture.unsaved_age_s for capture in own], default=0.0),
+            backlog_s=max([capture.backlog_s for capture in own], default=0.0),
             bottleneck=self.scheduler.find_bottleneck(),
         )
 

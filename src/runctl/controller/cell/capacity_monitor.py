@@ -207,7 +207,7 @@ class CapacityMonitor:
         observer.add_observation(
             self._membership.clock.time,
             self._sum_capture_rates(),
-            [report.unsaved_age_s for report in reports],
+            [report.backlog_s for report in reports],
             [report.ring_headroom_s for report in reports],
             has_fault=2 * sum(report.state is CaptureState.CAPTURING for report in reports) <= len(reports),
         )

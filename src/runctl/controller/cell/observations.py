@@ -83,7 +83,7 @@ class SlotObserver:
             slot = self._membership.spec.slots_by_id.get(report.slot)
             if slot is None or self._progress.reports.get(report.slot) is not report:
                 continue
-            is_steady = report.state is CaptureState.CAPTURING and report.unsaved_age_s <= steady_age_s
+            is_steady = report.state is CaptureState.CAPTURING and report.backlog_s <= steady_age_s
             if is_steady and now < self._next_times.get(report.slot, now):
                 continue
             self._next_times[report.slot] = now
@@ -91,7 +91,7 @@ class SlotObserver:
                 self._tracker.record_observation(observation, now, timing)
                 if (
                     is_steady
-                    and observation.unsaved_age_s <= steady_age_s
+                    and observation.unsaved_age_s <= steady_age_s + report.frontend_latency_s
                     and self._lag.has_heard_all_writers(report.slot)
                 ):
                     self._next_times[report.slot] = now + STEADY_OBSERVATION_INTERVAL_S
@@ -122,7 +122,7 @@ class SlotObserver:
         possible_age_s = to_seconds(present_tick + self._clock.state.get_possible_lag_ticks(now) - due_tick)
         headroom_s = self._membership.spec.ring_depth_s - to_seconds(max(0, present_tick - unsaved_tick))
         # The owner's headroom includes `alert_late` ticks, until it has recorded them with its next flush.
-        if report.unsaved_age_s > STALL_TIMEOUT_S / 2:
+        if report.backlog_s > STALL_TIMEOUT_S / 2:
             headroom_s = min(headroom_s, report.ring_headroom_s)
         is_overstated = self._lag.check_report(self._table.get_record(slot.slot), report.unsaved_age_s, measured_age_s)
         if is_overstated and headroom_s <= OVERRUN_HORIZON_S:
@@ -136,6 +136,7 @@ class SlotObserver:
             has_progressed=has_progressed,
             is_readable=report.state is not CaptureState.FRONTEND_UNREACHABLE,
             report_age_s=max(0.0, measured_age_s - report.unsaved_age_s) if is_measuring else 0.0,
+            frontend_latency_s=report.frontend_latency_s,
         )
 
     def _inspect_logs(self, slot: SlotSpec, present_tick: Tick) -> tuple[list[Tick], Tick, Tick]:

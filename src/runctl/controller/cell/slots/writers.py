@@ -14,7 +14,8 @@ from runctl.model.leases import Lease, SlotRecord, Writer
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, ReportProgress, SlotProgress
 
-# Beyond the flush interval. A slot whose standby helps a slow owner in time stays below this unsaved age.
+# Beyond the flush interval and the front-end's latency. A slot whose standby helps a slow owner in time stays below
+# this unsaved age.
 MAX_UNSAVED_AGE_S = 1.5
 
 
@@ -112,7 +113,7 @@ class WriterMonitor:
             is_working=is_working,
             is_saving=is_current and is_working and progress is not None,
             is_behind=progress is not None and self._is_behind(progress),
-            unsaved_age_s=progress.unsaved_age_s if progress else 0.0,
+            unsaved_age_s=progress.backlog_s if progress else 0.0,
             saved_share=progress.saved_share if progress else 0.0,
             process_share=self._compute_process_share(slot, report),
             has_backlog=report.message.backlog_s > MAX_BACKLOG_S + self._membership.timing.flush_interval_s,
@@ -159,7 +160,7 @@ class WriterMonitor:
     def _is_behind(self, progress: SlotProgress) -> bool:
         """With a faulty front-end or full disks, ticks stay unsaved whoever the writer is."""
         return (
-            progress.unsaved_age_s > MAX_UNSAVED_AGE_S + self._membership.timing.flush_interval_s
+            progress.backlog_s > MAX_UNSAVED_AGE_S + self._membership.timing.flush_interval_s
             and progress.state is CaptureState.CAPTURING
             and not progress.frontend_fault
         )
