@@ -2,7 +2,7 @@
 
 import time
 
-from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest, ReplicaAlarmRequest
+from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest, ReplicaAlarmRequest, SlotShare
 from runctl.client.base import DEFAULT_TIMEOUT_S, ClientBase, quote_segment
 from runctl.model.blocks import Block, decode_blocks
 
@@ -24,9 +24,9 @@ class ReplicaMethods(ClientBase):
     def save_checkpoint(self, request: CheckpointRequest) -> CheckpointInfo:
         return self.post("/replica/checkpoint", CheckpointInfo, request, is_idempotent=True)
 
-    def get_slot_share(self, slots: str | None = None) -> CheckpointInfo:
+    def get_slot_share(self, slots: str | None = None) -> SlotShare:
         """Return what `save_checkpoint` would on a first start. This needs no etcd."""
-        return self.get("/replica/share", CheckpointInfo, {"slots": slots})
+        return self.get("/replica/share", SlotShare, {"slots": slots})
 
     def get_checkpoint(self, name: str) -> CheckpointInfo:
         return self.get(f"/processes/{quote_segment(name)}/checkpoint", CheckpointInfo)

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, to_ticks
 
 # For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
 UnreadRanges = dict[SlotId, list[TickRange]]
@@ -18,6 +18,8 @@ UnreadRanges = dict[SlotId, list[TickRange]]
 EMPTY_STATE = "{}"
 # A follower that keeps up can be behind by its checkpoint interval and a few progress reports.
 MIN_LAG_LIMIT_S = 3.0
+# A position that is further ahead of the cluster clock comes from a clock that has since stepped back.
+MAX_POSITION_LEAD_TICKS = to_ticks(1.0)
 
 
 class Checkpoint(Struct, frozen=True):
@@ -55,6 +57,14 @@ def find_live_position(checkpoint: Checkpoint, ignored_slots: Container[SlotId] 
     """
     open_ranges = [ranges[-1] for slot, ranges in checkpoint.unread.items() if ranges and slot not in ignored_slots]
     return min((start_tick for start_tick, _ in open_ranges), default=MAX_TICK)
+
+
+def has_future_position(checkpoint: Checkpoint, present_tick: Tick, ignored_slots: Container[SlotId]) -> bool:
+    return any(
+        ranges[-1][0] > present_tick + MAX_POSITION_LEAD_TICKS
+        for slot, ranges in checkpoint.unread.items()
+        if ranges and slot not in ignored_slots
+    )
 
 
 def assign_slots(slots: Iterable[SlotId], replica_count: int) -> dict[SlotId, int]:

@@ -1,5 +1,6 @@
 """Follows one replica's share of a set of slots, from its checkpoint."""
 
+import contextlib
 import copy
 import logging
 import threading
@@ -17,6 +18,7 @@ from runctl.model.followers import EMPTY_STATE, UnreadRanges
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, StreamName
 from runctl.model.ticks import subtract_ranges
+from runctl.sdk.clock_steps import ClockStepTracker
 from runctl.sdk.follower_state import decode_state, encode_state
 
 logger = logging.getLogger(__name__)
@@ -65,6 +67,7 @@ class SlotFollower:
         # The copy has its own preferred API server, which a checkpoint that tries them all in turn does not change.
         self._data_client = copy.copy(client)
         self._unread = checkpoint.unread
+        self._clock_steps = ClockStepTracker(time.monotonic())
         self.state: dict[Any, Any] = decode_state(checkpoint.state)
 
     @property
@@ -86,15 +89,34 @@ class SlotFollower:
                 request = self._request.model_copy(update={"unread": dict(self._unread), "state": encoded_state})
                 self._save, save_time = self._start_save(request), time.monotonic()
             has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES
-            if blocks := self._read_blocks(0.0 if has_backlog else CHECKPOINT_INTERVAL_S):
-                yield self._consume_blocks(blocks)
+            try:
+                blocks = self._read_blocks(0.0 if has_backlog else CHECKPOINT_INTERVAL_S)
+            except (UnavailableError, OutcomeUnknownError) as error:
+                logger.warning("cannot read the followed slots; retrying: %s", error)
+                blocks = []
+                continue
+            batch = self._consume_blocks(blocks)
+            if self._request.live:
+                self._follow_clock_step()
+            if batch:
+                yield batch
 
     def _consume_blocks(self, blocks: list[Block]) -> Batch:
         batch: Batch = defaultdict(list)
+        processed = self._clock_steps.record_blocks(self._unread, blocks, time.monotonic())
         for block in blocks:
             batch[block.slot] += iterate_records(block)
             self._unread[block.slot] = subtract_ranges(self._unread[block.slot], [(block.start_tick, block.end_tick)])
+        for slot, (start_tick, end_tick) in processed.items():
+            self._unread[slot] = subtract_ranges(self._unread[slot], [(start_tick, end_tick)])
+            batch[slot] = [record for record in batch[slot] if not start_tick < record.end_tick <= end_tick]
         return dict(batch)
+
+    def _follow_clock_step(self) -> None:
+        with contextlib.suppress(UnavailableError):
+            self._clock_steps.rewind_positions(
+                self._unread, lambda: self._data_client.get_slot_share(self._request.slots), time.monotonic()
+            )
 
     def _start_save(self, request: CheckpointRequest) -> Future[CheckpointInfo]:
         """Save in a daemon thread, so that a slow etcd delays neither the data nor the program's exit."""
@@ -128,13 +150,9 @@ class SlotFollower:
 
     def _read_blocks(self, wait_s: float) -> list[Block]:
         stream, live = self._request.stream, self._request.live
-        try:
-            return self._data_client.read_unread_ranges(
-                FollowRequest(stream=stream, live=live, unread=self._unread, wait_s=wait_s)
-            )
-        except (UnavailableError, OutcomeUnknownError) as error:
-            logger.warning("cannot read the followed slots; retrying: %s", error)
-            return []
+        return self._data_client.read_unread_ranges(
+            FollowRequest(stream=stream, live=live, unread=self._unread, wait_s=wait_s)
+        )
 
 
 def _retry_until_available(send_request: Callable[[], CheckpointInfo]) -> CheckpointInfo:

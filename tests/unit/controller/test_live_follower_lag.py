@@ -59,3 +59,8 @@ def test_only_a_fault_that_blocks_reading_explains_the_lag_of_its_slot():
     for fault, expected in [("chunk_checksum", {}), ("payload_checksum", TRIGGER_BEHIND)]:
         condition = Condition(key=f"slots_frontend_{fault}", health=Health.AT_RISK, cause="", remedy="", slots=(1,))
         assert list_conditions({"trigger": [0, 10]}, cell_conditions=[condition]) == expected
+
+
+def test_trigger_whose_position_stays_in_the_future_is_behind():
+    assert list_conditions({"trigger": [0, -3600]}, duration_s=2) == {}
+    assert list_conditions({"trigger": [0, -3600]}, duration_s=12) == TRIGGER_BEHIND

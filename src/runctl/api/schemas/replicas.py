@@ -47,6 +47,13 @@ class CheckpointInfo(ResponseModel):
     state: str
 
 
+class SlotShare(CheckpointInfo):
+    """`present_tick` is null until the cluster clock is confirmed. A position is a multiple of `grid_ticks`."""
+
+    present_tick: JsonTick | None
+    grid_ticks: int
+
+
 class ReplicaAlarmRequest(RequestModel):
     """An empty `cause` clears the alarm."""
 

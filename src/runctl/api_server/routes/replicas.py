@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError, NotFoundError, UnauthenticatedError, UnavailableError
 from runctl.api.schemas.base import NormalizedName
-from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, ReplicaAlarmRequest
+from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, ReplicaAlarmRequest, SlotShare
 from runctl.api.schemas.tokens import Principal, ReplicaPrincipal
 from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
@@ -61,13 +61,14 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
 
 
 @router.get("/replica/share")
-async def get_slot_share(context: Context, principal: AnyRole, slots: str | None = None) -> CheckpointInfo:
+async def get_slot_share(context: Context, principal: AnyRole, slots: str | None = None) -> SlotShare:
     """Return the calling replica's share of the slots as on a first start. This needs no etcd, and stores nothing."""
     process_name, _, index = _require_replica(principal).replica.rpartition("-")
     assignment = _assign_selected_slots(context.spec, process_name, slots)
     initial_tick = await _fetch_initial_tick(context)
     unread = {slot: [(initial_tick, MAX_TICK)] for slot in assignment if assignment[slot] == int(index)}
-    return CheckpointInfo(unread=unread, state=EMPTY_STATE)
+    present_tick = context.clock.get_confirmed_tick()
+    return SlotShare(unread=unread, state=EMPTY_STATE, present_tick=present_tick, grid_ticks=context.spec.grid_ticks)
 
 
 @router.get("/processes/{name}/checkpoint")

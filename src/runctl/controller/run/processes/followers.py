@@ -16,7 +16,13 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
-from runctl.model.followers import Checkpoint, FollowerStatus, derive_lag_limit_s, find_live_position
+from runctl.model.followers import (
+    Checkpoint,
+    FollowerStatus,
+    derive_lag_limit_s,
+    find_live_position,
+    has_future_position,
+)
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address, CellId, SlotId
@@ -52,6 +58,8 @@ class FollowerMonitor:
         self._outage_time = membership.clock.time
         # By replica name: its latest heartbeat tick, and when this controller first saw that.
         self._heartbeats: dict[str, tuple[Tick, float]] = {}
+        # By replica name: since when it has had a position in the future.
+        self._future_position_times: dict[str, float] = {}
         # Each cell's latest answer. A cell that does not answer keeps its previous one.
         self._saved_lags: dict[CellId, FollowerLags] = {}
         # The last monotonic time at which each front-end was faulty.
@@ -81,7 +89,7 @@ class FollowerMonitor:
     def find_processed_tick(self, name: str, checkpoint: Checkpoint, present_tick: Tick) -> Tick:
         """Return the tick up to which replica `name` is known to have processed all that it could get."""
         if checkpoint.is_live:
-            return Tick(present_tick - to_ticks(self._compute_live_lag(checkpoint)))
+            return Tick(present_tick - to_ticks(self._compute_live_lag(name, checkpoint)))
         # The lag behind saved data costs too much to measure more often than once in a scan.
         progress = self.progress.get(name)
         return Tick(self._scan_tick - to_ticks(progress.lag_s)) if progress else MIN_TICK
@@ -100,7 +108,7 @@ class FollowerMonitor:
         await self._fetch_saved_lags(checkpoints)
         for name, checkpoint in checkpoints.items():
             if checkpoint.is_live:
-                lag_s = self._compute_live_lag(checkpoint)
+                lag_s = self._compute_live_lag(name, checkpoint)
             else:
                 lag_s = max((lags.lags_s.get(name, 0.0) for lags in self._saved_lags.values()), default=0.0)
             # A follower that hangs between runs has no saved data to fall behind on.
@@ -135,10 +143,16 @@ class FollowerMonitor:
             self._heartbeats[name] = checkpoint.heartbeat_tick, now
         return now - self._heartbeats[name][1]
 
-    def _compute_live_lag(self, checkpoint: Checkpoint) -> float:
+    def _compute_live_lag(self, name: str, checkpoint: Checkpoint) -> float:
+        """A follower reads nothing at a position in the future, so it falls behind for as long as it has one."""
         if (present_tick := self._clock.get_present_tick()) is None:
             return 0.0
-        return to_seconds(max(0, present_tick - find_live_position(checkpoint, self._collect_ignored_slots())))
+        now, ignored_slots = self._membership.clock.time, self._collect_ignored_slots()
+        lag_s = to_seconds(max(0, present_tick - find_live_position(checkpoint, ignored_slots)))
+        if has_future_position(checkpoint, present_tick, ignored_slots):
+            return max(lag_s, now - self._future_position_times.setdefault(name, now))
+        self._future_position_times.pop(name, None)
+        return lag_s
 
     def _collect_ignored_slots(self) -> set[SlotId]:
         """Return the slots that can trail through no fault of a follower. Each has an alarm or an exclusion."""
