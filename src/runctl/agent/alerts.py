@@ -58,6 +58,7 @@ class HeldAlerts:
         self._link = link
         self._on_alert = on_alert
         self._on_change = on_change
+        self.on_expiry: Callable[[Alert], None] = lambda alert: None
         self._path = directory / FILE_NAME
         self._alert_added = Signal()
         self._alerts = load_alerts(self._path)
@@ -109,6 +110,8 @@ class HeldAlerts:
                         self._alerts = [alert for alert in self._alerts if alert not in expired]
                         self._on_change()
                         self._save_requested.notify()
+                        for alert in expired:
+                            self.on_expiry(alert)
             await self._alert_added.wait(timeout_s)
 
     async def _save_alerts(self) -> None:

@@ -103,6 +103,7 @@ class Agent:
         self._link.on_leadership = self._accept_leadership
         self._link.on_schedule = self._accept_schedule
         self._relay = WindowRelay(context, self._link, lambda: cache.spec, self._observe_alert)
+        self._relay.alerts.on_expiry = self._forget_alert
 
     async def run(self) -> bool:
         """Return True if the agent must be restarted, in which case its processes are still running."""
@@ -197,6 +198,10 @@ class Agent:
 
     def _observe_alert(self, alert: Alert) -> None:
         self._dumps.observe_alert(alert.build_window(), time.monotonic())
+        self._supervisor.announce_dump()
+
+    def _forget_alert(self, alert: Alert) -> None:
+        self._dumps.forget_alert(alert.build_window())
         self._supervisor.announce_dump()
 
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:

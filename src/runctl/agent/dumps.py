@@ -42,6 +42,11 @@ class DumpTracker:
         self._offset_s = offset_s if self._offset_s is None else max(self._offset_s, offset_s)
         self._windows.setdefault((window.start_tick, window.accepted_tick), window)
 
+    def forget_alert(self, window: Window) -> None:
+        """A schedule merges a further alert into the first window, so it never shortens that alert's own window."""
+        if self._windows.get(key := (window.start_tick, window.accepted_tick)) == window:
+            del self._windows[key]
+
     def find_active_dump(self, now: float) -> ActiveDump | None:
         dumps = [dump for dump in (self._find_observed_dump(now), self._adopted) if dump and now < dump.end_time]
         return max(dumps, key=lambda dump: dump.end_time, default=None)

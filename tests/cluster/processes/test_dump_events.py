@@ -82,3 +82,22 @@ def test_a_server_without_slots_is_told_and_its_restarted_agent_still_knows_the_
     cluster.restore("all")
     cluster.wait_until_healthy()
     check_promises(cluster)
+
+
+def test_cancelled_drill_that_was_extended_ends_and_hides_no_later_dump(start_cluster, tmp_path):
+    events_path = tmp_path / "events"
+    events_path.touch()
+    pulser = build_shell_process("pulser", f"exec cat <&4 >> {events_path}")
+    cluster = start_cluster("small", {"processes": [pulser], "dump.duration_s": 100, "dump.pretrigger_s": 0})
+
+    def list_events():
+        return [json.loads(line)["event"] for line in events_path.read_text().splitlines()]
+
+    wait_for_replicas(cluster)
+    number = cluster.client.send_alert(is_drill=True).number
+    wait_until(lambda: list_events() == ["dump_start"])
+    assert cluster.client.send_alert(is_drill=True).number == number
+    cluster.client.cancel_drill(number)
+    wait_until(lambda: list_events() == ["dump_start", "dump_end"])
+    cluster.client.send_alert()
+    wait_until(lambda: list_events() == ["dump_start", "dump_end", "dump_start"])
