@@ -1,6 +1,6 @@
 """Standing instructions of operators that are not part of the configuration file."""
 
-from collections.abc import Container
+from collections.abc import Collection, Container
 from typing import Self
 
 from msgspec import Struct
@@ -14,6 +14,20 @@ class Directives(Struct, frozen=True, kw_only=True):
     pending_drains: tuple[str, ...] = ()
     # Storage nodes whose data will not return.
     lost_nodes: tuple[str, ...] = ()
+    # Those of `lost_nodes` that have worked since their declaration. Only what they report to lack is lost.
+    returned_nodes: tuple[str, ...] = ()
+
+    @property
+    def absent_nodes(self) -> tuple[str, ...]:
+        """The declared nodes whose silence may be taken to mean that they hold nothing."""
+        return tuple(node for node in self.lost_nodes if node not in self.returned_nodes)
+
+    def declare_lost(self, nodes: Collection[str]) -> Self:
+        return replace(
+            self,
+            lost_nodes=tuple(sorted({*self.lost_nodes, *nodes})),
+            returned_nodes=tuple(node for node in self.returned_nodes if node not in nodes),
+        )
 
     def remove_drains(self, servers: Container[str]) -> Self:
         return replace(

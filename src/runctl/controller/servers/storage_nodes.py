@@ -10,6 +10,9 @@ from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, Incarnation, NodeKind
 from runctl.protocol.storage import Priority
 
+# A node that this controller may merely have failed to hear counts as down after this much silence.
+UNKNOWN_STATE_TIMEOUT_S = 5.0
+
 
 class StorageNode(Struct, frozen=True, gc=False):
     name: str
@@ -45,6 +48,28 @@ def can_receive_copies(node: StorageNode) -> bool:
 
 def count_writable_domains(nodes: Iterable[StorageNode], separates_rows: bool = False) -> int:
     return len({get_failure_domain(node, separates_rows) for node in nodes if can_receive_copies(node)})
+
+
+def is_node_state_unknown(membership: Membership, node: str) -> bool:
+    """Return whether `node` is still starting, or is silent while this controller has just started or stalled."""
+    member = membership.members.get(node)
+    if member is None or membership.clock.time - member.last_heartbeat_time >= UNKNOWN_STATE_TIMEOUT_S:
+        return False
+    return member.storage_report is None if member.is_alive else not membership.is_silence_conclusive()
+
+
+def is_node_serving(membership: Membership, node: str) -> bool:
+    member = membership.members.get(node)
+    return member is not None and member.is_serving_storage
+
+
+def list_destroyed_nodes(membership: Membership, directives: Directives) -> list[str]:
+    """Return the declared nodes that count as empty without an answer. One that works, or may work, must be asked."""
+    return [
+        node
+        for node in directives.absent_nodes
+        if not is_node_serving(membership, node) and not is_node_state_unknown(membership, node)
+    ]
 
 
 def list_unreachable_nodes(membership: Membership) -> set[str]:

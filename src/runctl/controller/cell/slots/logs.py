@@ -28,7 +28,7 @@ from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.requests import RequestIndex
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import list_storage_nodes
+from runctl.controller.servers.storage_nodes import StorageNode, list_destroyed_nodes, list_storage_nodes
 from runctl.controller.work_queue import WorkPriority
 from runctl.etcd.store import Outcome
 from runctl.log.commit import MAX_CHANGE_COUNT, SlotDecision, decide_slot
@@ -73,6 +73,8 @@ class LogReconciler:
         self._get_directives = get_directives
         self._fences = FenceSender(membership, work, partial(self._queue_checks, priority=WorkPriority.FENCES))
         self._copying_slots: set[SlotId] = set()
+        # By slot, the nodes to which a copy has failed since its last successful one.
+        self._failed_targets: defaultdict[SlotId, set[str]] = defaultdict(set)
         # Their checks found another commit in progress, and are repeated when it changes the record.
         self._blocked_slots: set[SlotId] = set()
         table.request_listeners.append(self._queue_checks)
@@ -87,7 +89,7 @@ class LogReconciler:
             self._observe_record(SlotRecord(slot), record)
 
     def list_conditions(self) -> Iterator[Condition]:
-        if waiting := self._fences.find_blocking_nodes(self._get_directives().lost_nodes):
+        if waiting := self._fences.find_blocking_nodes(list_destroyed_nodes(self._membership, self._get_directives())):
             slots = tuple(sorted(waiting))
             servers = {node.removeprefix(f"{NodeKind.STORAGE}-") for nodes in waiting.values() for node in nodes}
             yield Condition(
@@ -207,11 +209,11 @@ class LogReconciler:
     def _reconcile_slot(self, record: SlotRecord) -> None:
         table, slot = self._table, record.slot
         logs = {stream: self._facts.collect_facts(record, stream) for stream in record.logs}
-        lost_nodes, replica_count = self._get_directives().lost_nodes, self._membership.spec.replica_count
+        lost_nodes = list_destroyed_nodes(self._membership, self._get_directives())
         # A tick gets the highest epoch among the answers, and no writer reports the epochs of a log that is rebuilt.
         is_deferred = is_rebuilding(record) and self._fences.is_collecting_answers(slot, lost_nodes)
         answers = {} if is_deferred else self._fences.get_answers(slot)
-        decision = decide_slot(record, logs, answers, lost_nodes, replica_count)
+        decision = decide_slot(record, logs, answers, lost_nodes, self._membership.spec.replica_count)
         self._start_fence_or_copies(decision)
         # The fence's answers will need a commit in a few milliseconds, which includes the reported extents too.
         expects_answer = self._fences.is_awaiting_answer(slot, self._membership.timing.progress_interval_s)
@@ -250,6 +252,7 @@ class LogReconciler:
         try:
             for (stream, _), extents in groups.items():
                 await self._copy_group(slot, stream, extents)
+            self._failed_targets.pop(slot, None)
             self._table.request_commit([slot])
         except TransportError as error:
             # New answers show a source that has failed or found its copy damaged.
@@ -258,25 +261,37 @@ class LogReconciler:
         finally:
             self._copying_slots.remove(slot)
 
-    async def _copy_group(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
-        """All `extents` have the same replicas."""
-        count, nodes = self._membership.spec.replica_count, list_storage_nodes(self._membership, self._get_directives())
-        selector = NodesetSelector(nodes, count)
-        sources = list({node.rack: node for node in selector.list_working_nodes(extents[0].replicas)}.values())
+    def _select_targets(self, slot: SlotId, sources: list[StorageNode], nodes: list[StorageNode]) -> list[StorageNode]:
+        """Return the nodes that complete a copyset. One that has failed is tried again only after all others."""
+        count, failed_targets = self._membership.spec.replica_count, self._failed_targets[slot]
+        selector = NodesetSelector([node for node in nodes if node.name not in failed_targets], count)
         # A node of the slot's own nodesets may have the data already.
         leases = self._table.get_record(slot).leases
         loads = Counter({replica.node: -1 for lease in leases for replica in lease.nodeset})
         copyset = selector.extend_copyset(sources, count, Priority.DUMP, loads, "")
-        if not sources or len(copyset) < count:
-            raise TransportError(f"no source works, or storage works in fewer than {count} racks")
+        if len(copyset) < count:
+            failed_targets.clear()
+            raise TransportError(f"storage takes the copy in fewer than {count} racks")
+        return copyset[len(sources) :]
+
+    async def _copy_group(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
+        """All `extents` have the same replicas."""
+        nodes = list_storage_nodes(self._membership, self._get_directives())
+        # Any boot that has answered is a source, even if it is declared lost or its rack has been renamed.
+        boots = {(replica.node, replica.boot_id) for replica in extents[0].replicas}
+        sources = list({node.rack: node for node in nodes if (node.name, node.boot_id) in boots}.values())
+        if not sources:
+            raise TransportError(f"none of its holders {format_names(sorted(node for node, _ in boots))} works")
         addresses = [node.address for node in sources]
         ranges = [LogRange(slot, stream, extent.start_tick, extent.end_tick) for extent in extents]
         request = CopyRanges(ranges, addresses, Priority.ESSENTIAL)
         replicas = [node.replica for node in sources]
-        for node in copyset[len(sources) :]:
+        for node in self._select_targets(slot, sources, nodes):
+            self._failed_targets[slot].add(node.name)
             while (reply := await self._membership.call_member(node.name, request, DISK_CALL_TIMEOUT_S)).missing:
                 if not reply.copied_ticks:
                     raise TransportError(f"{node.name} could not read {reply.missing[0]} from any source")
+            self._failed_targets[slot].remove(node.name)
             replicas.append(StorageReplica(node.name, reply.boot_id, node.rack))
         holders = tuple(sorted(replicas))
         self._progress.add_extents(slot, stream, [replace(extent, replicas=holders) for extent in extents])

@@ -53,6 +53,8 @@ class InventoryTracker:
         self._invalid_copysets: set[tuple[StorageReplica, ...]] = set()
         self._stale_logs: set[LogId] = set()
         self._refreshing_logs: set[LogId] = set()
+        # The unreadable logs of the latest refresh, and the snapshot whose nodes then all answered for them.
+        self._searched_logs: dict[LogId, StorageSnapshot] = {}
         # What needed attention at each log's latest refresh.
         self.unsettled: dict[LogId, list[Replication]] = {}
         # It increases when `unsettled` or the result of `list_unverified_copies` may have changed.
@@ -92,6 +94,10 @@ class InventoryTracker:
         }
         parts = snapshot.assess_extents(self._list_required_extents(window), answers)
         return [part for part in parts if not part.is_settled]
+
+    def is_search_complete(self, log: LogId) -> bool:
+        """Return whether every node that responds now has answered the latest refresh's search for ticks of `log`."""
+        return self._searched_logs.get(log) is self.snapshot
 
     def record_copy(self, log: LogId, replica: StorageReplica, ranges: list[TickRange]) -> None:
         answers = self._answers.setdefault(log, {})
@@ -142,7 +148,9 @@ class InventoryTracker:
         unsettled = await self._find_unsettled(logs)
         # A replica that was replaced while it was down still has its copy, and another node may have a duplicate.
         unreadable_logs = [log for log, parts in unsettled.items() if any(part.is_unreadable for part in parts)]
-        await self._fetch_inventories(dict.fromkeys(unreadable_logs, self.snapshot.nodes))
+        snapshot = self.snapshot
+        has_all_answers = await self._fetch_inventories(dict.fromkeys(unreadable_logs, snapshot.nodes))
+        self._searched_logs = dict.fromkeys(unreadable_logs if has_all_answers else (), snapshot)
         unsettled |= await self._find_unsettled(unreadable_logs)
         self.unsettled = {log: parts for log, parts in (self.unsettled | unsettled).items() if parts}
         self._refreshing_logs = set()
@@ -160,24 +168,26 @@ class InventoryTracker:
         await self._work.run_for_keys(assess_window, windows, WorkPriority.REPAIR)
         return unsettled
 
-    async def _fetch_inventories(self, nodes_by_log: dict[LogId, Collection[str]]) -> None:
+    async def _fetch_inventories(self, nodes_by_log: dict[LogId, Collection[str]]) -> bool:
+        """Return whether all nodes have answered."""
         logs_by_node: defaultdict[str, list[LogId]] = defaultdict(list)
         for log, nodes in nodes_by_log.items():
             for node in sorted(nodes):
                 logs_by_node[node].append(log)
         # Ticks that are committed during a call may have been synced after the node answered.
         committed = {log: list_extent_ranges(self._slots.extents.list_values(*log)) for log in nodes_by_log}
-        await asyncio.gather(*(self._fetch_inventory(node, logs, committed) for node, logs in logs_by_node.items()))
+        calls = [self._fetch_inventory(node, logs, committed) for node, logs in logs_by_node.items()]
+        return all(await asyncio.gather(*calls))
 
-    async def _fetch_inventory(self, node: str, logs: list[LogId], committed: dict[LogId, list[TickRange]]) -> None:
+    async def _fetch_inventory(self, node: str, logs: list[LogId], committed: dict[LogId, list[TickRange]]) -> bool:
         member = self._membership.members.get(node)
         if not (member and member.connection and member.is_reachable):
-            return
+            return False
         try:
             reply = await member.connection.call(GetInventory(logs), INVENTORY_TIMEOUT_S)
         except TransportError as error:
             logger.warning("node=%s gave no inventory: %s", node, error)
-            return
+            return False
         held: defaultdict[LogId, list[TickRange]] = defaultdict(list)
         for inventory in reply.logs:
             log = inventory.slot, inventory.stream
@@ -195,6 +205,7 @@ class InventoryTracker:
             if (log, node) not in self._copied:
                 answer = NodeAnswer(replica, TickSet(held[log]), TickSet(subtract_ranges(committed[log], held[log])))
                 self._answers.setdefault(log, {})[node] = answer
+        return True
 
     def _list_required_extents(self, window: LogRange) -> list[Extent]:
         slot, stream, start_tick, end_tick = window

@@ -4,14 +4,16 @@ import asyncio
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.storage.inventory import InventoryTracker
-from runctl.controller.cell.storage.replication import StorageSnapshot
+from runctl.controller.cell.storage.replication import Replication
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import count_writable_domains
+from runctl.controller.servers.storage_nodes import count_writable_domains, is_node_serving, list_destroyed_nodes
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
-from runctl.etcd.store import Outcome
+from runctl.etcd.store import Outcome, Transaction
 from runctl.log.commit import limit_extent_changes
 from runctl.model.blocks import LogId
 from runctl.model.extents import (
@@ -50,7 +52,10 @@ class LostNodeHandler:
     def __post_init__(self) -> None:
         # The declared nodes that worked again at the latest pass, and whose losses are all recorded.
         self._applied_declarations: set[str] = set()
-        self._store.mirror.get_view(DIRECTIVES).listeners.append(self._forget_ended_declarations)
+        # When this term first saw each declaration of a node that has not returned.
+        self._declaration_times: dict[str, float] = {}
+        self._observe_directives()
+        self._store.mirror.get_view(DIRECTIVES).listeners.append(self._observe_directives)
 
     def check_declaration(self, _: Connection, request: CheckDeclareLost) -> LossEstimate:
         nodes = self._membership.spec.list_nodes(NodeKind.STORAGE)
@@ -79,6 +84,21 @@ class LostNodeHandler:
             slots.update(self._list_undecided_slots(node))
         return slots
 
+    async def record_returned_nodes(self) -> None:
+        """Record in etcd that a declared node works, so that no controller takes its next restart for its loss."""
+        directives, revision = self._store.directives, self._store.mirror.get_view(DIRECTIVES).get_revision()
+        nodes = tuple(
+            node for node in directives.lost_nodes if node in directives.returned_nodes or self._has_returned(node)
+        )
+        if nodes != directives.returned_nodes:
+            key, value = DIRECTIVES.build_key(), DIRECTIVES.encode(replace(directives, returned_nodes=nodes))
+            await self._store.commit(Transaction({key: revision}, {key: value}))
+
+    def _has_returned(self, node: str) -> bool:
+        """A node that failed just before its declaration still counts as alive, and a heartbeat may be in flight."""
+        min_heartbeat_time = self._declaration_times[node] + self._membership.timing.heartbeat_interval_s
+        return self._is_serving(node) and self._membership.members[node].last_heartbeat_time > min_heartbeat_time
+
     async def apply_declarations(self, assessed_nodes: Sequence[str], expired_tick: Tick) -> None:
         """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began.
 
@@ -87,7 +107,7 @@ class LostNodeHandler:
         lost_nodes = [node for node in assessed_nodes if node in self._store.directives.lost_nodes]
         are_losses_recorded = lost_nodes and await self._record_losses(lost_nodes, expired_tick)
         self._applied_declarations = set(filter(self._can_readmit, lost_nodes)) if are_losses_recorded else set()
-        self._forget_ended_declarations()
+        self._observe_directives()
 
     def list_readmissible_nodes(self) -> list[str]:
         """Return the nodes whose declarations this cell no longer needs. The run controller ends them."""
@@ -99,22 +119,30 @@ class LostNodeHandler:
             or (node in self._applied_declarations and self._can_readmit(node))
         ]
 
-    def _forget_ended_declarations(self, *_: object) -> None:
+    def _observe_directives(self, *_: object) -> None:
         """If a node is declared lost a second time, its losses must be recorded again."""
         self._applied_declarations.intersection_update(self._store.directives.lost_nodes)
+        times, now = self._declaration_times, self._membership.clock.time
+        self._declaration_times = {node: times.get(node, now) for node in self._store.directives.absent_nodes}
 
     async def _record_losses(self, lost_nodes: list[str], expired_tick: Tick) -> bool:
         """Return whether every loss was in the loss index already."""
         lost_extents: dict[LogId, list[Extent]] = {}
+        destroyed_nodes = list_destroyed_nodes(self._membership, self._store.directives)
+
+        def is_lost(part: Replication) -> bool:
+            """The declaration of a node that has returned covers only what its working disk reports to lack."""
+            working_nodes = [copy.node.name for copy in part.copies if copy.node and copy.node.boot_id is not None]
+            return part.is_lost([node for node in lost_nodes if node in destroyed_nodes or node in working_nodes])
+
         for log, parts in self._tracker.unsettled.items():
-            lost = [extent for part in parts if part.is_lost(lost_nodes) for extent in part.extents]
+            lost = [extent for part in parts if is_lost(part) for extent in part.extents]
             archived = self._list_archived_ranges(*log, (MIN_TICK, MAX_TICK)) if lost else []
             if lost := select_extents(lost, archived or []):
                 lost_extents[log] = lost
-        snapshot = self._tracker.snapshot
         results = await asyncio.gather(
             *(
-                self._commit_losses(log, clip_extents(lost, MIN_TICK, expired_tick), snapshot)
+                self._commit_losses(log, clip_extents(lost, MIN_TICK, expired_tick))
                 for log, lost in lost_extents.items()
             )
         )
@@ -123,14 +151,14 @@ class LostNodeHandler:
             self._store.record_event("storage_lost", message, slots=tuple(slots))
         return not lost_extents
 
-    async def _commit_losses(self, log: LogId, lost: list[Extent], snapshot: StorageSnapshot) -> bool:
+    async def _commit_losses(self, log: LogId, lost: list[Extent]) -> bool:
         """Replace `lost` with gaps, in bounded commits. Return whether any was applied; the next pass does the rest.
 
-        It stops when `snapshot` is outdated, because a node that has returned meanwhile may hold the remaining ticks.
+        It stops if a node has given no inventory or has returned meanwhile, because that node may hold the ticks.
         """
         slot, stream = log
         table, has_applied = self._slots, False
-        while lost and self._tracker.snapshot is snapshot and not table.is_busy(slot):
+        while lost and self._tracker.is_search_complete(log) and not table.is_busy(slot):
             committed = table.extents.list_values(slot, stream)
             included = limit_extent_changes(committed, lost)
             ranges, lost = list_extent_ranges(included), lost[len(included) :]
@@ -149,8 +177,7 @@ class LostNodeHandler:
         return has_applied
 
     def _is_serving(self, node: str) -> bool:
-        member = self._membership.members.get(node)
-        return member is not None and member.is_serving_storage
+        return is_node_serving(self._membership, node)
 
     def _list_undecided_slots(self, node: str) -> list[SlotId]:
         return [

@@ -21,7 +21,7 @@ from runctl.controller.cell.storage.lost_nodes import ArchiveLookup, LostNodeHan
 from runctl.controller.cell.storage.replication import Replication
 from runctl.controller.cell.storage.transfers import Route, TransferScheduler
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import StorageNode
+from runctl.controller.servers.storage_nodes import StorageNode, is_node_state_unknown
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.log.commit import limit_extent_changes
@@ -37,8 +37,6 @@ from runctl.model.timing import STALL_TIMEOUT_S
 
 # No event announces that a writer has saved ticks again, or that a node which gave no inventory would now give one.
 RETRY_DELAY_S = 0.5
-# A node that this controller may merely have failed to hear is replaced after this much silence.
-UNKNOWN_STATE_TIMEOUT_S = 5.0
 
 
 def _list_leased_replicas(record: SlotRecord) -> set[StorageReplica]:
@@ -118,6 +116,7 @@ class RepairReconciler:
         tracker, lost_nodes, is_retry = self._tracker, self._store.directives.lost_nodes, self._is_retry_due
         self._is_pass_due = self._is_retry_due = False
         expired_tick = self._find_expired_tick()
+        await self.lost_nodes.record_returned_nodes()
         logs = await tracker.refresh_replications(self._list_retried_logs() if is_retry else ())
         if is_retry:
             await self.lost_nodes.apply_declarations(lost_nodes, expired_tick)
@@ -190,14 +189,6 @@ class RepairReconciler:
         if is_evacuation and self._store.control.is_dump_in_progress:
             return []
         targets = part.list_targets(part.list_incomplete_nodes())
-        if targets or any(self._is_state_unknown(copy.replica.node) for copy in part.copies):
+        if targets or any(is_node_state_unknown(self._membership, copy.replica.node) for copy in part.copies):
             return targets
         return part.list_targets(self._tracker.snapshot.nodes.values())
-
-    def _is_state_unknown(self, node: str) -> bool:
-        """Return whether `node` is still starting, or is silent while this controller has just started or stalled."""
-        membership = self._membership
-        member = membership.members.get(node)
-        if member is None or membership.clock.time - member.last_heartbeat_time >= UNKNOWN_STATE_TIMEOUT_S:
-            return False
-        return member.storage_report is None if member.is_alive else not membership.is_silence_conclusive()
