@@ -96,4 +96,6 @@ class ActiveTerm(ABC):
 
     def _list_drain_blockers(self, server: str) -> list[str]:
         """Return why the draining `server` cannot be rebooted yet, for example "it owns slots 0-3"."""
+        if not self.router.is_complete:
+            return ["the controller has not loaded the cluster's state"]
         return [blocker for source in self._drain_blocker_sources for blocker in source(server)]

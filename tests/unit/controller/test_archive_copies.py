@@ -73,7 +73,7 @@ class Surface:
             BACKGROUND_TASKS.add(task)
             task.add_done_callback(BACKGROUND_TASKS.remove)
         self.catalogue = Catalogue(self.store)
-        pool = ArchiverPool(store, membership, cells, self.catalogue.unsettled_names)
+        self.pool = pool = ArchiverPool(store, membership, cells, self.catalogue.unsettled_names)
         for member in membership.list_members(NodeKind.ARCHIVER):
             now = asyncio.get_running_loop().time()
             pool.views[member.node.name] = ArchiverView(

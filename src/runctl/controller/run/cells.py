@@ -163,9 +163,10 @@ class CellMonitor:
             yield "it runs the active controller of a cell"
         if server not in self._membership.spec.cells_by_server:
             return
-        # Only a cell's own controller knows whether its leases or extents name the server.
+        # Only a cell's own controller knows whether its leases or extents name the server. While it rebuilds the logs
+        # after a loss of etcd's state, the server can hold extents that it does not know yet.
         for cell in self.cell_ids:
-            blockers = summaries[cell].drain_blockers if cell in summaries else {}
+            blockers = summaries[cell].drain_blockers if cell in summaries and not summaries[cell].is_rebuilding else {}
             yield from blockers.get(server, [f"the controller of cell {cell} has not confirmed the drain"])
 
     def send_directory(self, member: Member) -> None:

@@ -11,7 +11,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names
-from runctl.model.identifiers import CellId
+from runctl.model.identifiers import CellId, NodeKind
 from runctl.model.spec import FIRST_CELL, parse_storage_node
 from runctl.node.signals import Signal
 from runctl.protocol.cells import CellSummary
@@ -44,10 +44,19 @@ class DeclarationReconciler:
                 return LossEstimate([], [])
 
         estimates = await asyncio.gather(*map(check_cell, spec.cell_ids))
-        if len(refusals) == len(estimates):
+        archivers = self._membership.list_members(NodeKind.ARCHIVER)
+        archivers = [member for member in archivers if member.node.server.name == request.server]
+        nodes = {member.node.name for member in archivers if not member.is_alive}
+        if nodes and not self._membership.is_silence_conclusive():
+            raise RefusedError(f"the state of the archiver on {request.server} is not known; try again", "unavailable")
+        if len(refusals) == len(estimates) and not nodes:
+            if archivers:
+                raise RefusedError(
+                    f"the archiver on {request.server} works; to retire it, use `runctl drain {request.server}`"
+                )
             server, _disk = parse_storage_node(request.server)
             raise refusals[spec.cells_by_server.get(server, FIRST_CELL)]
-        nodes = {node for estimate in estimates for node in estimate.nodes}
+        nodes.update(node for estimate in estimates for node in estimate.nodes)
         return LossEstimate(sorted(nodes), sorted(slot for estimate in estimates for slot in estimate.slots))
 
     async def run(self) -> None:
@@ -67,14 +76,21 @@ class DeclarationReconciler:
             if cell not in summaries or summaries[cell].directives_revision != revision:
                 return []
             nodes.intersection_update(summaries[cell].readmissible_nodes)
-        return sorted(nodes)
+        archivers = self._membership.list_members(NodeKind.ARCHIVER)
+        return sorted(nodes.difference(member.node.name for member in archivers if not member.is_alive))
 
     async def _readmit_nodes(self, nodes: list[str]) -> None:
         """A declaration ends when its node works again, so that it never applies to a later, ordinary outage."""
         key, revision = DIRECTIVES.build_key(), self._store.mirror.get_view(DIRECTIVES).get_revision()
         remaining = tuple(node for node in self._store.directives.lost_nodes if node not in nodes)
         puts = {key: DIRECTIVES.encode(replace(self._store.directives, lost_nodes=remaining))}
-        if (await self._store.commit(Transaction({key: revision}, puts))).outcome is Outcome.APPLIED:
+        if (await self._store.commit(Transaction({key: revision}, puts))).outcome is not Outcome.APPLIED:
+            return
+        archivers = {node.name: node.server.name for node in self._membership.spec.list_nodes(NodeKind.ARCHIVER)}
+        for name in filter(archivers.__contains__, nodes):
+            message = f"{name} works and is no longer declared lost"
+            self._store.record_event("archiver_readmitted", message, servers=(archivers[name],))
+        if nodes := [node for node in nodes if node not in archivers]:
             servers = tuple(sorted({name for node in nodes for name in parse_storage_node(node)}))
             message = f"{format_names(nodes)} works and is no longer declared lost"
             self._store.record_event("storage_readmitted", message, servers=servers)

@@ -67,6 +67,7 @@ async def read_cluster_state(store: Store, cells: CellClient) -> ClusterState:
     if spec is None:
         raise AuditError("etcd holds no configuration; apply one first")
     lost_nodes = {node for directives in _decode_table(entries, DIRECTIVES).values() for node in directives.lost_nodes}
+    lost_nodes = {node for node in lost_nodes if node.startswith(NodeKind.STORAGE)}
     for event in (await read_table(store, EVENTS)).values():
         if event.kind == "storage_readmitted":
             lost_nodes.update(f"{NodeKind.STORAGE}-{server}" for server in event.servers)

@@ -91,14 +91,19 @@ class ArchiverPool:
         """Return the archivers, current or not, whose last inventory has an intact copy of `file`."""
         return [view for view in self.views.values() if view.has_intact_copy(file)]
 
+    def list_members(self) -> list[Member]:
+        """Return the configuration's archivers, except those that an operator has declared lost."""
+        members, lost_nodes = self._membership.list_members(NodeKind.ARCHIVER), self._store.directives.lost_nodes
+        return [member for member in members if member.node.name not in lost_nodes]
+
     def has_all_inventories(self) -> bool:
-        members = self._membership.list_members(NodeKind.ARCHIVER)
+        members = self.list_members()
         return all(member.node.name in self.views and self.views[member.node.name].report for member in members)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
-                for member in self._membership.list_members(NodeKind.ARCHIVER):
+                for member in self.list_members():
                     if member.node.name not in self.views:
                         view = self.views[member.node.name] = ArchiverView(member, asyncio.get_running_loop().time())
                         group.create_task(self._follow_archiver(view))
@@ -124,7 +129,7 @@ class ArchiverPool:
         self._unsettled_names.update(view.copies)
 
     def _is_declared(self, view: ArchiverView) -> bool:
-        return self._membership.members.get(view.member.node.name) is view.member
+        return view.member in self.list_members()
 
     async def _run_session(self, view: ArchiverView, connection: Connection) -> None:
         session = f"{self._store.term}.{next(self._session_numbers)}"

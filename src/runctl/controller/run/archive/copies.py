@@ -19,7 +19,6 @@ from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId
 from runctl.model.formatting import format_count
-from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MIN_TICK, Tick, clip_ranges
 from runctl.protocol.archive import CopyState
 
@@ -50,7 +49,9 @@ class CopyReconciler:
         """Return whether the ticks of `file` may be trimmed underground."""
         if file.state is not FileState.STORED:
             return file.state is FileState.RELEASED
-        return sum(view.is_current for view in self._pool.list_holders(file)) >= self._membership.spec.replica_count
+        holders = [view for view in self._pool.list_holders(file) if view.is_current]
+        # A drained server may be switched off at any time, so a trim must not leave the only copies on such servers.
+        return len(holders) >= self._membership.spec.replica_count and not all(view.is_draining for view in holders)
 
     def has_no_usable_copy(self, file: ArchiveFile) -> bool:
         views = self._pool.views.values()
@@ -59,7 +60,7 @@ class CopyReconciler:
             if view.report is None or view.has_intact_copy(file) or (copy and copy.state is CopyState.STAGED):
                 return False
         # With every archiver silent, the link is down and the file is not lost.
-        return any(view.is_current for view in views) or not self._membership.list_members(NodeKind.ARCHIVER)
+        return any(view.is_current for view in views) or not self._pool.list_members()
 
     async def reconcile_copies(self) -> None:
         underreplicated_files: list[ArchiveFile] = []
@@ -86,15 +87,39 @@ class CopyReconciler:
         return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._membership.spec.replica_count
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
+        for member in self._pool.list_members():
+            if member.node.server.name != server:
+                continue
+            # An archiver is polled only once the catalogue is loaded. After a rollback, it can hold other files too.
+            view = self._pool.views.get(member.node.name)
+            remedy = f"; if its disk is destroyed, use `runctl declare-lost {server}`"
+            if view is None or view.report is None:
+                yield f"its archiver has not reported which files it holds{'' if member.is_alive else remedy}"
+            elif count := self._count_required_copies(view):
+                copies = f"the only copy of {format_count(count, 'archive file')}"
+                yield f"it holds {copies}" if view.is_current else f"it may hold {copies}{remedy}"
+
+    def _count_required_copies(self, view: ArchiverView) -> int:
         draining_servers = self._store.directives.draining_servers
-        views = self._pool.views.values()
-        remaining = [view for view in views if view.is_current and view.member.node.server.name not in draining_servers]
-        for view in views:
-            if view.member.node.server.name == server:
-                files = [file for file in self._catalogue.files.values() if file.state is FileState.STORED]
-                files = [file for file in files if not any(other.has_intact_copy(file) for other in remaining)]
-                if count := sum(view.has_intact_copy(file) and self.is_partly_trimmed(file) for file in files):
-                    yield f"it holds the only copy of {format_count(count, 'archive file')}"
+        remaining = [
+            other
+            for other in self._pool.views.values()
+            if other.is_current and other.member.node.server.name not in draining_servers
+        ]
+
+        def is_required(file: ArchiveFile) -> bool:
+            if file.state is not FileState.STORED or any(other.has_intact_copy(file) for other in remaining):
+                return False
+            # A trim that was planned before the drain began may still be committed.
+            may_be_trimmed = len(self._pool.list_holders(file)) >= self._membership.spec.replica_count
+            # The underground copies are relied on only if no archiver can take the file.
+            can_be_copied = any(other.free_bytes >= file.size_bytes for other in remaining)
+            return can_be_copied or may_be_trimmed or self.is_partly_trimmed(file)
+
+        # A silent archiver may have gained a copy of any file since its last inventory.
+        files = self._catalogue.files
+        names = view.copies.keys() if view.is_current else view.copies.keys() | files.keys()
+        return sum(is_required(files.get(name) or view.copies[name].file) for name in names)
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file

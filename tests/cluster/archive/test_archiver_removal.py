@@ -1,0 +1,50 @@
+"""The removal of an archiver that holds a run's only copies."""
+
+import json
+
+import pytest
+
+from runctl.api.errors import CommandRefusedError
+from runctl.api.schemas.data import DataSelection
+from tests.cluster.archive.test_retention import wait_until_trimmed
+from tests.support.archive import wait_until_archived
+from tests.support.controllers import format_targets, wait_for_active_controllers
+from tests.support.waiting import wait_until
+
+
+def remove_archiver(cluster, server_name, **options):
+    config = cluster.read_config()
+    for server in (server for site in config["sites"] for rack in site["racks"] for server in rack["servers"]):
+        if server["name"] == server_name:
+            server["roles"] = [role for role in server["roles"] if role != "archiver"]
+    cluster.client.apply_config(json.dumps(config), **options)
+
+
+def test_silent_archiver_can_be_removed_only_once_it_is_declared_lost(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    client = cluster.client
+    client.start_run()
+    run = client.stop_run()
+    wait_until_archived(cluster, run.stop_tick)
+    wait_until_trimmed(cluster)
+
+    cluster.inject_fault("power-loss", "site/surface")
+    old_controllers = wait_for_active_controllers(cluster)[:1]
+    cluster.inject_fault("pause", *format_targets(old_controllers))
+    wait_for_active_controllers(cluster, old_controllers)
+    cluster.restore(*format_targets(old_controllers))
+    client.drain_server("surface-s1")
+    wait_until(lambda: client.get_drain("surface-s1").state != "pending")
+    assert not client.get_drain("surface-s1").can_reboot
+    with pytest.raises(CommandRefusedError, match="may hold data"):
+        remove_archiver(cluster, "surface-s1")
+
+    wait_until(lambda: all(disk.state == "down" for disk in client.list_storage() if disk.kind == "archiver"))
+    wait_until(lambda: client.declare_lost("surface-s1"))
+    wait_until(lambda: client.declare_lost("surface-s2"))
+    remove_archiver(cluster, "surface-s1", dry_run=True)
+    wait_until(lambda: client.get_run(run.number).lost_ticks)
+
+    cluster.restore("site/surface")
+    wait_until(lambda: not client.get_run(run.number).lost_ticks, 60)
+    assert client.verify_data(DataSelection(run=run.number)).ok
