@@ -63,7 +63,7 @@ class Archiver:
             return self._build_report(poll)
 
     def _start_task(self, task: WriteTask | CopyTask, disk_capacity_bytes: int | None) -> None:
-        copy = self._repository.copies.get(task.name)
+        copy = self._repository.describe_copy(task.name)
         if self._task is None and (copy is None or copy.state is CopyState.DAMAGED):
             _, free_bytes = self._repository.measure_space(disk_capacity_bytes)
             self._task = task
@@ -92,7 +92,7 @@ class Archiver:
         repository.changed_names.difference_update(names)
         return ArchiverReport(
             is_reset=is_reset,
-            changes={name: repository.copies.get(name) for name in names},
+            changes={name: repository.describe_copy(name) for name in names},
             has_more_changes=bool(repository.changed_names),
             running_task=self._task,
             error=self._error if time.monotonic() < self._error_expiry_time else "",

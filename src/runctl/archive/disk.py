@@ -27,6 +27,12 @@ def sync_and_evict(path: Path) -> None:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def evict_from_page_cache(path: Path) -> None:
+    """Like `sync_and_evict`, for a file that has been synced already."""
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 async def compute_sha256(path: Path, limiter: RateLimiter | None = None) -> str:
     digest = hashlib.sha256()
     with path.open("rb", buffering=0) as file:

@@ -1,10 +1,12 @@
 """The files of one archiver.
 
 A copy is a data file, whose suffix gives its state, and a manifest. The manifest is written only after the data has
-been synced and verified, so a `.writing` file without one is the remainder of a crash.
+been synced and verified, so a `.writing` file without one is the remainder of a crash. A manifest outlasts a data file
+that vanishes, because the file may return with its volume.
 """
 
 import asyncio
+import hashlib
 import logging
 import os
 import shutil
@@ -48,8 +50,11 @@ class FileRepository:
         self.copies: dict[str, FileCopy] = {}
         # The copies that were added, changed or removed since the controller was last told.
         self.changed_names: set[str] = set()
-        # For each published copy, its modification time when it was last known to be intact.
+        # For each copy that is not staged, its modification time when its state was last established. The entry of a
+        # vanished copy stays.
         self.verified_modification_times: dict[str, int | None] = {}
+        # Why each of these copies could not be checked. Such a copy is neither relied on nor renamed as damaged.
+        self.read_errors: dict[str, str] = {}
         self.used_bytes = 0
 
     def load_copies(self) -> None:
@@ -59,10 +64,11 @@ class FileRepository:
         for directory in self.directory.parents[:2]:
             sync_directory(directory)
         for manifest_path in self._manifest_directory.iterdir():
-            if copy := self._load_copy(manifest_path):
-                self._set_copy(copy.file.name, copy)
-            else:
+            if manifest_path.name.startswith("."):
+                # The temporary file of an interrupted `write_file_atomically`.
                 manifest_path.unlink()
+            elif (copy := self._load_copy(manifest_path)) and self._is_complete(copy):
+                self._set_copy(copy.file.name, copy)
         staged_paths = {self.get_path(name, copy.state) for name, copy in self.copies.items()}
         for path in set(self.directory.glob(f"*{WRITING_SUFFIX}")) - staged_paths:
             path.unlink()
@@ -74,9 +80,20 @@ class FileRepository:
         copy = self.copies.get(name)
         return copy.file if copy and copy.state is CopyState.PUBLISHED else None
 
-    def read_modification_time(self, name: str) -> int | None:
+    def describe_copy(self, name: str) -> FileCopy | None:
+        """Return the copy as it is reported to the controller."""
+        copy, read_error = self.copies.get(name), self.read_errors.get(name)
+        return FileCopy(copy.file, CopyState.DAMAGED) if copy and read_error else copy
+
+    def set_read_error(self, name: str, read_error: str) -> None:
+        if self.read_errors.get(name) != read_error:
+            logger.warning("the copy of %s is not confirmed: %s", name, read_error)
+            self.read_errors[name] = read_error
+            self.changed_names.add(name)
+
+    def read_modification_time(self, name: str, state: CopyState) -> int | None:
         try:
-            return self.get_path(name).stat().st_mtime_ns
+            return self.get_path(name, state).stat().st_mtime_ns
         except OSError:
             return None
 
@@ -89,11 +106,12 @@ class FileRepository:
 
     async def stage_copy(self, file: ArchiveFile) -> None:
         """Record the synced and verified data file at the STAGED path."""
-        manifest = msgspec.json.encode(_Manifest(FORMAT_VERSION, file))
         async with self._lock:
-            await asyncio.to_thread(write_file_atomically, self._get_manifest_path(file.name), manifest)
-            await asyncio.to_thread(self.get_path(file.name, CopyState.DAMAGED).unlink, missing_ok=True)
+            await asyncio.to_thread(self._write_manifest, file)
+            # The copy that it replaces is deleted only once nothing can fail that would discard the new one.
             await asyncio.to_thread(sync_directory, self.directory)
+            for state in (CopyState.DAMAGED, CopyState.PUBLISHED):
+                await asyncio.to_thread(self.get_path(file.name, state).unlink, missing_ok=True)
             self._set_copy(file.name, FileCopy(file, CopyState.STAGED))
 
     async def change_state(self, name: str, old_state: CopyState, new_state: CopyState) -> None:
@@ -105,10 +123,33 @@ class FileRepository:
             try:
                 await asyncio.to_thread(os.replace, self.get_path(name, old_state), self.get_path(name, new_state))
             except FileNotFoundError:
-                await self._forget_copy(name)
+                self._set_copy(name, None)
             else:
-                await asyncio.to_thread(sync_directory, self.directory)
+                # The file has its new name even if the sync fails.
                 self._set_copy(name, FileCopy(copy.file, new_state))
+                await asyncio.to_thread(sync_directory, self.directory)
+
+    async def record_check(self, copy: FileCopy, is_intact: bool, modification_time: int | None) -> None:
+        """Record the result of a complete read of `copy`, which had `modification_time` before it."""
+        name, state = copy.file.name, CopyState.PUBLISHED if is_intact else CopyState.DAMAGED
+        if state is not copy.state:
+            await self.change_state(name, copy.state, state)
+        elif self.read_errors.pop(name, None):
+            self.changed_names.add(name)
+        self.verified_modification_times[name] = modification_time
+
+    def forget_vanished_copy(self, name: str) -> None:
+        self._set_copy(name, None)
+
+    async def load_returned_copies(self) -> None:
+        """Add the copies whose data file or manifest has appeared. Unless it is unchanged, each needs a check."""
+        async with self._lock:
+            for copy, modification_time in await asyncio.to_thread(self._find_unlisted_copies, set(self.copies)):
+                name = copy.file.name
+                is_unchanged = modification_time == self.verified_modification_times.get(name, 0)
+                self._set_copy(name, copy)
+                if not is_unchanged:
+                    self.set_read_error(name, "it has returned, and has not been checked yet")
 
     async def delete_copy(self, name: str, *, is_released: bool) -> None:
         async with self._lock:
@@ -116,11 +157,29 @@ class FileRepository:
                 if is_released:
                     await asyncio.to_thread(self._log_release, copy.file)
                 await asyncio.to_thread(self.get_path(name, copy.state).unlink, missing_ok=True)
-                await self._forget_copy(name)
+                self._set_copy(name, None)
+                self.verified_modification_times.pop(name, None)
+                await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
 
-    async def _forget_copy(self, name: str) -> None:
-        self._set_copy(name, None)
-        await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
+    def _write_manifest(self, file: ArchiveFile) -> None:
+        write_file_atomically(self._get_manifest_path(file.name), msgspec.json.encode(_Manifest(FORMAT_VERSION, file)))
+
+    def _find_unlisted_copies(self, listed_names: set[str]) -> list[tuple[FileCopy, int | None]]:
+        names = {name.removesuffix(_SUFFIXES[CopyState.DAMAGED]) for name in os.listdir(self.directory)} - listed_names
+        copies = map(self._load_copy, filter(Path.exists, map(self._get_manifest_path, names)))
+        return [
+            (copy, self.read_modification_time(copy.file.name, copy.state))
+            for copy in copies
+            if copy and copy.state is not CopyState.STAGED
+        ]
+
+    def _is_complete(self, copy: FileCopy) -> bool:
+        """A crash during the replacement of a vanished copy leaves a partial file beside the earlier manifest."""
+        if copy.state is not CopyState.STAGED:
+            return True
+        with self.get_path(copy.file.name, copy.state).open("rb") as data_file:
+            os.fsync(data_file.fileno())
+            return hashlib.file_digest(data_file, "sha256").hexdigest() == copy.file.sha256
 
     def _log_release(self, file: ArchiveFile) -> None:
         with self._release_log_path.open("a+b") as log:
@@ -139,10 +198,11 @@ class FileRepository:
         try:
             file = decode_versioned(manifest_path.read_bytes(), _Manifest, FORMAT_VERSION, manifest_path).file
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            logger.warning("discarding the malformed manifest %s: %s", manifest_path, error)
+            logger.warning("ignoring the malformed manifest %s: %s", manifest_path, error)
             return None
-        if manifest_path != self._get_manifest_path(file.name):
-            return None
+        return self._find_copy(file) if manifest_path == self._get_manifest_path(file.name) else None
+
+    def _find_copy(self, file: ArchiveFile) -> FileCopy | None:
         return next((FileCopy(file, state) for state in _SUFFIXES if self.get_path(file.name, state).exists()), None)
 
     def _set_copy(self, name: str, copy: FileCopy | None) -> None:
@@ -151,8 +211,7 @@ class FileRepository:
         if copy:
             self.copies[name] = copy
             self.used_bytes += copy.file.size_bytes
-        if copy and copy.state is CopyState.PUBLISHED:
-            self.verified_modification_times[name] = self.read_modification_time(name) or 0
-        else:
-            self.verified_modification_times.pop(name, None)
+        if copy and copy.state is not CopyState.STAGED:
+            self.verified_modification_times[name] = self.read_modification_time(name, copy.state) or 0
+        self.read_errors.pop(name, None)
         self.changed_names.add(name)

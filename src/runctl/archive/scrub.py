@@ -1,11 +1,14 @@
-"""Finds the published copies that are missing or no longer match their SHA-256."""
+"""Finds the copies that have vanished, have returned, or no longer match their SHA-256.
+
+Only a complete read with another SHA-256 proves damage. After an I/O error, the check is repeated.
+"""
 
 import asyncio
 import logging
 
-from runctl.archive.disk import RateLimiter, compute_sha256, sync_and_evict
+from runctl.archive.disk import RateLimiter, compute_sha256, evict_from_page_cache
 from runctl.archive.repository import FileRepository
-from runctl.protocol.archive import CopyState
+from runctl.protocol.archive import CopyState, FileCopy
 
 logger = logging.getLogger(__name__)
 
@@ -13,6 +16,8 @@ _MIN_LISTING_INTERVAL_S = 2.0
 _LISTED_FILES_PER_S = 1000
 _SCRUB_INTERVAL_S = 86_400.0
 _SCRUB_BYTES_PER_S = 20e6
+# The checks that are repeated after an error take at most this fraction of the time.
+_RETRY_TIME_FRACTION = 0.1
 
 
 class Scrubber:
@@ -21,7 +26,7 @@ class Scrubber:
         self._running_checks: dict[str, asyncio.Task[bool]] = {}
 
     async def run(self) -> None:
-        await asyncio.gather(self._watch_directory(), self._scrub_periodically())
+        await asyncio.gather(self._watch_directory(), self._retry_failed_checks(), self._scrub_periodically())
 
     def start_check(self, name: str) -> asyncio.Task[bool]:
         """Check a suspect copy at full speed. The task's result says whether it is intact."""
@@ -31,42 +36,72 @@ class Scrubber:
         return self._running_checks[name]
 
     async def _check_copy(self, name: str, limiter: RateLimiter | None) -> bool:
-        file = self._repository.get_published_file(name)
-        if file is None:
+        repository = self._repository
+        copy = repository.copies.get(name)
+        if copy is None or copy.state is CopyState.STAGED:
             return False
-        path = self._repository.get_path(name)
+
+        def is_unchanged() -> bool:
+            """The copy may have been deleted, renamed or replaced during the check."""
+            current = repository.copies.get(name)
+            return current is not None and current.file is copy.file and current.state is copy.state
+
+        path = repository.get_path(name, copy.state)
         try:
-            await asyncio.to_thread(sync_and_evict, path)
-            sha256 = await compute_sha256(path, limiter)
-            await asyncio.to_thread(sync_and_evict, path)
-            if sha256 == file.sha256:
-                return True
-            cause = "it does not match its SHA-256"
+            modification_time = await asyncio.to_thread(repository.read_modification_time, name, copy.state)
+            await asyncio.to_thread(evict_from_page_cache, path)
+            is_intact = await compute_sha256(path, limiter) == copy.file.sha256
+            await asyncio.to_thread(evict_from_page_cache, path)
+            if not is_unchanged():
+                return False
+            if not is_intact:
+                logger.error("the copy of %s is damaged: it does not match its SHA-256", name)
+            await repository.record_check(copy, is_intact, modification_time)
+            return is_intact
+        except FileNotFoundError:
+            if is_unchanged():
+                logger.error("the copy of %s has vanished", name)
+                repository.forget_vanished_copy(name)
         except OSError as error:
-            cause = str(error)
-        # The copy may have been deleted or replaced in the meantime.
-        if self._repository.get_published_file(name) is file:
-            logger.error("the copy of %s is damaged: %s", name, cause)
-            await self._repository.change_state(name, CopyState.PUBLISHED, CopyState.DAMAGED)
+            if is_unchanged():
+                repository.set_read_error(name, str(error))
         return False
 
     async def _scrub_periodically(self) -> None:
-        limiter = RateLimiter(_SCRUB_BYTES_PER_S)
+        limiter, copies = RateLimiter(_SCRUB_BYTES_PER_S), self._repository.copies
         while True:
-            for name in list(self._repository.copies):
+            # Damaged copies come first: a read can be wrong once, and runctl 0.3.0 renamed a copy after any error.
+            for name in sorted(copies, key=lambda name: copies[name].state is not CopyState.DAMAGED):
                 await self._check_copy(name, limiter)
             await asyncio.sleep(_SCRUB_INTERVAL_S)
 
-    async def _watch_directory(self) -> None:
-        """Check each copy that another program has modified or deleted."""
-        verified_times = self._repository.verified_modification_times
+    async def _retry_failed_checks(self) -> None:
+        loop, read_errors = asyncio.get_running_loop(), self._repository.read_errors
         while True:
-            expected_times = dict(verified_times)
-            actual_times = await asyncio.to_thread(self._read_modification_times, list(expected_times))
-            for name, expected_time in expected_times.items():
-                if actual_times[name] != expected_time and await self.start_check(name) and name in verified_times:
-                    verified_times[name] = actual_times[name]
-            await asyncio.sleep(max(_MIN_LISTING_INTERVAL_S, len(expected_times) / _LISTED_FILES_PER_S))
+            failed_duration_s = 0.0
+            for name in list(read_errors):
+                start_time = loop.time()
+                await self.start_check(name)
+                if name in read_errors:
+                    failed_duration_s += loop.time() - start_time
+            await asyncio.sleep(max(_MIN_LISTING_INTERVAL_S, failed_duration_s / _RETRY_TIME_FRACTION))
 
-    def _read_modification_times(self, names: list[str]) -> dict[str, int | None]:
-        return {name: self._repository.read_modification_time(name) for name in names}
+    async def _watch_directory(self) -> None:
+        """Check each copy that another program has modified or deleted, and add those that have returned."""
+        repository = self._repository
+        while True:
+            try:
+                await repository.load_returned_copies()
+            except OSError as error:
+                logger.warning("cannot list the copies in %s: %s", repository.directory, error)
+            copies = [copy for copy in repository.copies.values() if copy.state is not CopyState.STAGED]
+            for name, actual_time in (await asyncio.to_thread(self._read_modification_times, copies)).items():
+                if (
+                    actual_time != repository.verified_modification_times.get(name)
+                    and name not in repository.read_errors
+                ):
+                    await self.start_check(name)
+            await asyncio.sleep(max(_MIN_LISTING_INTERVAL_S, len(copies) / _LISTED_FILES_PER_S))
+
+    def _read_modification_times(self, copies: list[FileCopy]) -> dict[str, int | None]:
+        return {copy.file.name: self._repository.read_modification_time(copy.file.name, copy.state) for copy in copies}

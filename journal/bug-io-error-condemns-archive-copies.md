@@ -1,0 +1,16 @@
+# A transient I/O error marked intact archive copies as damaged
+
+**Found by** an independent model reviewer of the source.
+
+**Symptom.** After 8 s of failing syncs on both archivers, both copies of a run were `*.damaged`, with unchanged bytes. The run stayed
+`pending`, and the alarm's remedy, `release`, would have deleted it.
+
+**Cause.** The scrub took any `OSError` for damage, and never checked a damaged copy again. It also synced each file, which a read does not need.
+
+**Fix.** Only a complete read with another SHA-256 renames a copy. After any other error the copy keeps its name and is checked again, with at most a
+tenth of the time spent on checks that fail. Meanwhile it does not count as intact, so a bad sector still causes a repair and allows no trim.
+Damaged copies are checked when they change, at each start and daily, which also recovers those that 0.3.0 renamed wrongly.
+
+**Test.** The first four of `tests/unit/archive/test_scrub.py`.
+
+**Cost.** Each start reads the damaged copies once. It was not measured.

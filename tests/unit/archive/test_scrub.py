@@ -1,0 +1,130 @@
+"""A copy is given up only on evidence, and is used again when it proves to be intact."""
+
+import asyncio
+import contextlib
+import errno
+import os
+from types import SimpleNamespace
+
+import pytest
+
+from runctl.archive import scrub
+from runctl.archive.daemon import Archiver
+from runctl.archive.scrub import Scrubber
+from runctl.protocol.archive import CopyState, CopyTask, PollArchiver
+from tests.support.storage_node import run_in_loop
+from tests.unit.archive.test_transfers import (
+    NAME,
+    corrupt_payload,
+    open_repository,
+    serve_published_file,
+    stage_from_logs,
+)
+
+
+@pytest.fixture(autouse=True)
+def shorten_listing_interval(monkeypatch):
+    monkeypatch.setattr(scrub, "_MIN_LISTING_INTERVAL_S", 0.01)
+
+
+def raise_io_error(*_):
+    raise OSError(errno.EIO, "Input/output error")
+
+
+def build_poll(**orders):
+    return PollArchiver(session="1.0", max_bytes_per_s=1e9, disk_capacity_bytes=None, task_wait_s=0, **orders)
+
+
+async def fetch_reported_state(repository):
+    copy = (await Archiver(repository, None).handle_poll(None, build_poll())).changes.get(NAME)
+    return copy and copy.state
+
+
+async def scrub_until_reported(repository, expected_state):
+    task, loop = asyncio.create_task(Scrubber(repository).run()), asyncio.get_running_loop()
+    deadline = loop.time() + 20
+    try:
+        while await fetch_reported_state(repository) is not expected_state:
+            assert loop.time() < deadline and not task.done()
+            await asyncio.sleep(0.01)
+    finally:
+        task.cancel()
+
+
+@run_in_loop
+async def test_failing_sync_does_not_condemn_a_copy(tmp_path, monkeypatch):
+    repository, _ = await serve_published_file(tmp_path)
+    monkeypatch.setattr(os, "fsync", raise_io_error)
+    with contextlib.suppress(OSError):
+        await Scrubber(repository).start_check(NAME)
+    assert repository.get_path(NAME).exists()
+    assert await fetch_reported_state(repository) is CopyState.PUBLISHED
+
+
+@run_in_loop
+async def test_copy_is_not_relied_on_during_a_read_error_and_is_intact_afterwards(tmp_path, monkeypatch):
+    repository, _ = await serve_published_file(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(scrub, "compute_sha256", raise_io_error)
+        assert not await Scrubber(repository).start_check(NAME)
+    assert await fetch_reported_state(repository) is CopyState.DAMAGED
+    assert repository.get_path(NAME).exists()
+    await scrub_until_reported(repository, CopyState.PUBLISHED)
+
+
+@run_in_loop
+async def test_unreadable_copy_is_replaced_from_another_archiver(tmp_path, monkeypatch):
+    source, server = await serve_published_file(tmp_path / "source")
+    repository, _ = await serve_published_file(tmp_path / "target")
+    monkeypatch.setattr(scrub, "compute_sha256", raise_io_error)
+    await Scrubber(repository).start_check(NAME)
+    peers = SimpleNamespace(call=lambda _address, request, _timeout_s: server.dispatch_message(None, request))
+    poll = build_poll(task=CopyTask(source.copies[NAME].file, None))
+    poll.task_wait_s = 60
+    report = await Archiver(repository, SimpleNamespace(peers=peers)).handle_poll(None, poll)
+    assert report.changes[NAME].state is CopyState.STAGED
+    assert os.listdir(repository.directory) == [f"{NAME}.writing"]
+
+
+@run_in_loop
+async def test_intact_copy_that_is_named_as_damaged_is_published_again(tmp_path):
+    repository, _ = await serve_published_file(tmp_path)
+    await repository.change_state(NAME, CopyState.PUBLISHED, CopyState.DAMAGED)
+    await scrub_until_reported(open_repository(tmp_path), CopyState.PUBLISHED)
+    assert repository.get_path(NAME).exists()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("expected_state", [CopyState.PUBLISHED, CopyState.DAMAGED])
+@run_in_loop
+async def test_vanished_copy_is_checked_when_it_returns(tmp_path, is_restarted, expected_state):
+    repository, _ = await serve_published_file(tmp_path)
+    moved_path = repository.get_path(NAME).rename(tmp_path / "moved")
+    await Scrubber(repository).start_check(NAME)
+    assert await fetch_reported_state(repository) is None
+    if is_restarted:
+        repository = open_repository(tmp_path)
+    if expected_state is CopyState.DAMAGED:
+        corrupt_payload(moved_path)
+        os.utime(moved_path, (1, 1))
+    moved_path.rename(repository.get_path(NAME))
+    await scrub_until_reported(repository, expected_state)
+
+
+@run_in_loop
+async def test_copy_survives_a_failed_sync_after_its_publication(tmp_path, monkeypatch):
+    repository = open_repository(tmp_path)
+    await stage_from_logs(repository)
+    with monkeypatch.context() as patch, contextlib.suppress(OSError):
+        patch.setattr(os, "fsync", raise_io_error)
+        await repository.change_state(NAME, CopyState.STAGED, CopyState.PUBLISHED)
+    await repository.change_state(NAME, CopyState.STAGED, CopyState.PUBLISHED)
+    assert await fetch_reported_state(repository) is CopyState.PUBLISHED
+
+
+@run_in_loop
+async def test_partial_replacement_of_a_vanished_copy_is_not_staged_after_a_crash(tmp_path):
+    repository, _ = await serve_published_file(tmp_path)
+    repository.get_path(NAME).unlink()
+    repository.get_path(NAME, CopyState.STAGED).write_bytes(b"partial")
+    assert not open_repository(tmp_path).copies
