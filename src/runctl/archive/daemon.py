@@ -52,12 +52,14 @@ class Archiver:
             self._limiter.bytes_per_s = poll.max_bytes_per_s
             if poll.task:
                 self._start_task(poll.task, poll.disk_capacity_bytes)
+            for name in [*poll.delete_names, *poll.release_names]:
+                try:
+                    await repository.delete_copy(name, is_released=name in poll.release_names)
+                except OSError as error:
+                    # The copy stays in the inventory, and must not keep the other orders from freeing space.
+                    self._record_error(f"cannot delete {name}: {error}")
             for name in poll.publish_names:
                 await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
-            for name in poll.delete_names:
-                await repository.delete_copy(name, is_released=False)
-            for name in poll.release_names:
-                await repository.delete_copy(name, is_released=True)
             if self._runner:
                 await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
@@ -73,13 +75,16 @@ class Archiver:
         transfer = Transfer(self._repository, self._source, self._limiter)
         try:
             await transfer.stage_file(task, free_bytes)
-            self._error = str(transfer.read_error or "")
+            self._record_error(str(transfer.read_error or ""))
         except Exception as error:
             # The controller assigns the work again, and reports the error as a condition.
-            self._error = f"cannot write {task.name}: {error}"
-            logger.warning("%s (%s)", self._error, type(error).__name__)
-        self._error_expiry_time = time.monotonic() + _ERROR_LIFETIME_S
+            self._record_error(f"cannot write {task.name}: {error} ({type(error).__name__})")
         self._task = self._runner = None
+
+    def _record_error(self, error: str) -> None:
+        if error and error != self._error:
+            logger.warning("%s", error)
+        self._error, self._error_expiry_time = error, time.monotonic() + _ERROR_LIFETIME_S
 
     def _build_report(self, poll: PollArchiver) -> ArchiverReport:
         repository = self._repository

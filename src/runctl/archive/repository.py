@@ -6,6 +6,7 @@ that vanishes, because the file may return with its volume.
 """
 
 import asyncio
+import contextlib
 import hashlib
 import logging
 import os
@@ -23,6 +24,8 @@ from runctl.protocol.archive import CopyState, FileCopy
 logger = logging.getLogger(__name__)
 
 RELEASE_LOG_NAME = "released.jsonl"
+# A released copy's manifest has this suffix until it is in the release log. Unlike an append, a rename needs no space.
+_RELEASED_SUFFIX = ".released"
 _SUFFIXES = {CopyState.PUBLISHED: "", CopyState.DAMAGED: ".damaged", CopyState.STAGED: WRITING_SUFFIX}
 # Left free for the other daemons of the server.
 _FILE_SYSTEM_RESERVE_FRACTION = 0.02
@@ -36,9 +39,29 @@ class _Manifest(msgspec.Struct):
 
 
 def read_released_files(node_directory: Path) -> list[ArchiveFile]:
+    # A manifest moves into the log, so this order misses none.
+    unlogged = _read_unlogged_releases(node_directory)
     path = node_directory / RELEASE_LOG_NAME
     complete_lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
-    return [decode_versioned(line, _Manifest, FORMAT_VERSION, path).file for line in complete_lines]
+    logged = [decode_versioned(line, _Manifest, FORMAT_VERSION, path).file for line in complete_lines]
+    return logged + list(unlogged.values())
+
+
+def _read_unlogged_releases(node_directory: Path) -> dict[Path, ArchiveFile]:
+    files = {}
+    for path in node_directory.glob(f"manifests/*{_RELEASED_SUFFIX}"):
+        with contextlib.suppress(FileNotFoundError):
+            if file := _read_manifest(path):
+                files[path] = file
+    return files
+
+
+def _read_manifest(path: Path) -> ArchiveFile | None:
+    try:
+        return decode_versioned(path.read_bytes(), _Manifest, FORMAT_VERSION, path).file
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        logger.warning("ignoring the malformed manifest %s: %s", path, error)
+        return None
 
 
 class FileRepository:
@@ -47,6 +70,7 @@ class FileRepository:
         self._manifest_directory = node_directory / "manifests"
         self._release_log_path = node_directory / RELEASE_LOG_NAME
         self._lock = asyncio.Lock()
+        self._unlogged_releases: dict[Path, ArchiveFile] = {}
         self.copies: dict[str, FileCopy] = {}
         # The copies that were added, changed or removed since the controller was last told.
         self.changed_names: set[str] = set()
@@ -72,6 +96,11 @@ class FileRepository:
         staged_paths = {self.get_path(name, copy.state) for name, copy in self.copies.items()}
         for path in set(self.directory.glob(f"*{WRITING_SUFFIX}")) - staged_paths:
             path.unlink()
+        self._unlogged_releases = _read_unlogged_releases(self.directory.parent)
+        for file in self._unlogged_releases.values():
+            if file.name not in self.copies and (copy := self._find_copy(file)):
+                self.get_path(file.name, copy.state).unlink()
+        self._log_releases()
 
     def get_path(self, name: str, state: CopyState = CopyState.PUBLISHED) -> Path:
         return self.directory / (name + _SUFFIXES[state])
@@ -155,11 +184,12 @@ class FileRepository:
         async with self._lock:
             if copy := self.copies.get(name):
                 if is_released:
-                    await asyncio.to_thread(self._log_release, copy.file)
+                    await asyncio.to_thread(self._mark_released, copy.file)
                 await asyncio.to_thread(self.get_path(name, copy.state).unlink, missing_ok=True)
                 self._set_copy(name, None)
                 self.verified_modification_times.pop(name, None)
                 await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
+                await asyncio.to_thread(self._log_releases)
 
     def _write_manifest(self, file: ArchiveFile) -> None:
         write_file_atomically(self._get_manifest_path(file.name), msgspec.json.encode(_Manifest(FORMAT_VERSION, file)))
@@ -181,6 +211,27 @@ class FileRepository:
             os.fsync(data_file.fileno())
             return hashlib.file_digest(data_file, "sha256").hexdigest() == copy.file.sha256
 
+    def _mark_released(self, file: ArchiveFile) -> None:
+        path = self._get_manifest_path(file.name)
+        if not path.exists():
+            self._write_manifest(file)
+        self._unlogged_releases[path.replace(path.with_suffix(_RELEASED_SUFFIX))] = file
+        sync_directory(self._manifest_directory)
+
+    def _log_releases(self) -> None:
+        """What a full disk keeps out of the log is appended after the next deletion or start."""
+        for path, file in list(self._unlogged_releases.items()):
+            # The data file of an interrupted release is deleted first, when the controller repeats its order.
+            if file.name in self.copies:
+                continue
+            try:
+                self._log_release(file)
+            except OSError as error:
+                logger.warning("cannot append %s to %s: %s", file.name, self._release_log_path, error)
+                return
+            del self._unlogged_releases[path]
+            path.unlink(missing_ok=True)
+
     def _log_release(self, file: ArchiveFile) -> None:
         with self._release_log_path.open("a+b") as log:
             # A crash or a full disk can leave an incomplete last line, which would make the next one unreadable.
@@ -195,12 +246,8 @@ class FileRepository:
         return self._manifest_directory / f"{name}.json"
 
     def _load_copy(self, manifest_path: Path) -> FileCopy | None:
-        try:
-            file = decode_versioned(manifest_path.read_bytes(), _Manifest, FORMAT_VERSION, manifest_path).file
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            logger.warning("ignoring the malformed manifest %s: %s", manifest_path, error)
-            return None
-        return self._find_copy(file) if manifest_path == self._get_manifest_path(file.name) else None
+        file = _read_manifest(manifest_path)
+        return self._find_copy(file) if file and manifest_path == self._get_manifest_path(file.name) else None
 
     def _find_copy(self, file: ArchiveFile) -> FileCopy | None:
         return next((FileCopy(file, state) for state in _SUFFIXES if self.get_path(file.name, state).exists()), None)
