@@ -45,6 +45,7 @@ from runctl.protocol.leases import (
 from runctl.protocol.storage import Priority
 from runctl.readout.claims import Demand, Pace
 from runctl.readout.statistics import SlotStatistics
+from runctl.runs.exclusions import collect_fully_excluded_slots
 
 # Beyond either limit on the unsaved data of one log, the rest waits in the ring. A fast slot may hold 0.1 s.
 MAX_QUEUED_BYTES = 64 * 2**20
@@ -106,6 +107,7 @@ class SlotCapture:
         declared_rates = {Stream.RAW: slot.spec.raw_bytes_per_s, Stream.REDUCED: slot.spec.reduced_bytes_per_s}
         self._bytes_per_tick = {stream: max(1, declared_rates[stream]) / TICKS_PER_SECOND for stream in self.writers}
         self._requests: dict[Stream, LogRequest] = {}
+        self._is_excluded = False
         self._active_streams: set[Stream] = set()
         # The ring's oldest tick when this writer last did not lack capacity.
         self._capacity_tick: Tick | None = None
@@ -128,6 +130,8 @@ class SlotCapture:
 
     def set_schedule(self, schedule: Schedule, ring_depth_ticks: int, grid_ticks: int) -> None:
         self._ring_depth_ticks, self._grid_ticks = ring_depth_ticks, grid_ticks
+        own_exclusions = (exclusion for exclusion in schedule.exclusions if self.spec.slot in exclusion.slots)
+        self._is_excluded = self.spec.slot in collect_fully_excluded_slots(own_exclusions)
         self._requests = {
             stream: LogRequest(schedule, self.spec, stream, ring_depth_ticks, grid_ticks) for stream in self.writers
         }
@@ -179,6 +183,10 @@ class SlotCapture:
             writer.resave_ranges or writer.list_unsaved_ranges(self._requests[stream].ranges)
             for stream, writer in self.writers.items()
         )
+
+    @property
+    def needs_capacity(self) -> bool:
+        return not (self._is_excluded and self.is_idle)
 
     @property
     def has_claims(self) -> bool:

@@ -211,7 +211,7 @@ class ReadScheduler:
         """
         leading = []
         for capture in self._captures.values():
-            if capture.is_preceded:
+            if capture.is_preceded or not capture.needs_capacity:
                 capture.is_leading = capture.lacks_capacity = False
             else:
                 leading.append(capture)
@@ -320,6 +320,7 @@ class ReadScheduler:
         owned_slots = [slot for slot, capture in captures.items() if capture.lease.role is WriterRole.OWNER]
         if {*busy_slots, *[demand.slot for demand in demands]}.issubset(owned_slots):
             return demands
+        owned_slots = [slot for slot in owned_slots if captures[slot].needs_capacity]
         slot_count = max(self.slot_capacity, sum([capture.is_leading for capture in captures.values()]))
         claimed_slots = [slot for slot, capture in captures.items() if capture.has_claims and not capture.is_blocked]
         first = [demand for demand in demands if demand.slot in owned_slots or demand.is_forced]

@@ -22,6 +22,11 @@ def list_active_exclusions(control: ControlRecord) -> list[Exclusion]:
     return [exclusion for exclusion in control.exclusions if exclusion.stop_tick == MAX_TICK and exclusion.operator]
 
 
+def collect_fully_excluded_slots(exclusions: Iterable[Exclusion]) -> frozenset[SlotId]:
+    """Return the slots that are excluded from runs and dumps until an operator includes them."""
+    return collect_slots(entry for entry in exclusions if entry.stop_tick == MAX_TICK and entry.applies_to_dumps)
+
+
 def exclude_slots(change: ControlChange, slots: frozenset[SlotId], applies_to_dumps: bool, reason: str) -> None:
     """Replaces any earlier exclusion of `slots`."""
     if len(change.control.exclusions) + len(change.control.deferred_exclusions) >= MAX_EXCLUSION_COUNT:

@@ -64,6 +64,9 @@ class CellDrainHazards:
 
     def _list_unplaced_slots(self, slots: Collection[SlotId], removed_servers: set[str]) -> list[SlotId]:
         draining_servers = {*removed_servers, *self._store.directives.draining_servers}
-        capacity = CapacityTracker(self._table, self._progress, self._membership, draining_servers)
-        placement = place_slots([capacity.build_load(slot) for slot in slots], capacity.ledger.list_candidates())
+        excluded_slots = self._loans.get_excluded_slots()
+        capacity = CapacityTracker(self._table, self._progress, self._membership, draining_servers, excluded_slots)
+        slots = [slot for slot in slots if slot not in excluded_slots]
+        candidates = [process.omit_excluded_slots() for process in capacity.ledger.list_candidates()]
+        placement = place_slots([capacity.build_load(slot) for slot in slots], candidates)
         return [slot for slot in slots if slot not in placement]

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.slots.eviction import DurationTracker
 from runctl.controller.cell.slots.leases import LeaseReconciler
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad, place_slots
+from runctl.controller.cell.slots.placement import Candidate, SlotLoad, list_included_loads, place_slots
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import StorageNode, can_receive_copies, list_storage_nodes
 from runctl.controller.term_store import TermStore
@@ -109,7 +109,7 @@ class LoanReconciler:
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
         self._foreign_members.set_proposed_loans(None)
 
-    def _forecast_placement(self, removed_nodes: Collection[str] = ()) -> Forecast:
+    def _forecast_placement(self, removed_nodes: Collection[str] = (), counts_excluded_slots: bool = False) -> Forecast:
         """An owner counts as failed once it is down, so that a loan is ready long before its eviction."""
         planner = self._leases.get_planner()
         capacity = planner.capacity
@@ -121,10 +121,10 @@ class LoanReconciler:
         processes = {}
         for node, process in capacity.ledger.processes.items():
             is_available = process.is_available and node not in removed_nodes
-            processes[node] = dataclasses.replace(
-                process, slot_loads=list(process.slot_loads), is_available=is_available
-            )
-            for load in process.slot_loads:
+            included_loads = list_included_loads(process.slot_loads)
+            slot_loads = list(process.slot_loads) if counts_excluded_slots else included_loads
+            processes[node] = dataclasses.replace(process, slot_loads=slot_loads, is_available=is_available)
+            for load in included_loads:
                 if not is_available or load.slot in loads:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=(process.server,))
         placement = _fill_processes(processes, list(loads.values()))
@@ -194,26 +194,40 @@ class LoanReconciler:
                 borrower = self._grant_storage(self._grant_shares(loans[cell]))
                 if borrower != loans[cell]:
                     return set_borrower(loans, cell, borrower)
+                if self.get_excluded_slots():
+                    processes = [
+                        process for process in self._forecast_home_processes().values() if process.is_available
+                    ]
+                    self._leases.displace_excluded_slots(self._list_requested_loads(borrower), processes)
         return loans
 
-    def _grant_shares(self, borrower: Borrower, removed_servers: Collection[str] = ()) -> Borrower:
-        """Room that is only reserved for standbys is lent too, just as one of this cell's own slots would get it."""
-        spec, home_nodes = self._membership.cluster_spec, self._membership.home_spec.nodes_by_name
-        loads = [
+    def _list_requested_loads(self, borrower: Borrower) -> list[SlotLoad]:
+        spec = self._membership.cluster_spec
+        return [
             SlotLoad(slot, spec.slots_by_id[slot].dump_bytes_per_s, cabled_servers=spec.cabled_servers.get(slot))
             for slot in borrower.unplaced_slots
             if slot in spec.slots_by_id
         ]
-        if not loads:
-            return borrower
+
+    def _forecast_home_processes(
+        self, removed_servers: Collection[str] = (), counts_excluded_slots: bool = True
+    ) -> dict[str, Candidate]:
         # A failed rack has servers of every cell, and the borrower may have been the first to count them as down.
         members = [
             member
             for member in self._membership.list_members(NodeKind.READOUT)
             if self._membership.is_suspected(member) or member.node.server.name in removed_servers
         ]
-        processes = self._forecast_placement({member.node.name for member in members}).processes
-        placement = _fill_processes({node: processes[node] for node in processes if node in home_nodes}, loads)
+        processes = self._forecast_placement({member.node.name for member in members}, counts_excluded_slots).processes
+        return {node: processes[node] for node in processes if node in self._membership.home_spec.nodes_by_name}
+
+    def _grant_shares(
+        self, borrower: Borrower, removed_servers: Collection[str] = (), counts_excluded_slots: bool = True
+    ) -> Borrower:
+        """Room that is only reserved for standbys is lent too, just as one of this cell's own slots would get it."""
+        if not (loads := self._list_requested_loads(borrower)):
+            return borrower
+        placement = _fill_processes(self._forecast_home_processes(removed_servers, counts_excluded_slots), loads)
         shares = dict(borrower.shares)
         for load in loads:
             if node := placement.get(load.slot):
@@ -221,9 +235,14 @@ class LoanReconciler:
         unplaced_slots = tuple(slot for slot in borrower.unplaced_slots if slot not in placement)
         return replace(borrower, unplaced_slots=unplaced_slots, shares=shares)
 
+    def get_excluded_slots(self) -> frozenset[SlotId]:
+        """Return the slots for which the cell neither keeps nor borrows capacity."""
+        return self._leases.get_planner().capacity.excluded_slots
+
     def list_unplaceable_slots(self, slots: Iterable[SlotId], removed_servers: Collection[str]) -> list[SlotId]:
         """Return those of other cells' `slots` for which this cell could lend nothing without `removed_servers`."""
-        return list(self._grant_shares(Borrower(unplaced_slots=tuple(slots)), removed_servers).unplaced_slots)
+        borrower = Borrower(unplaced_slots=tuple(slots))
+        return list(self._grant_shares(borrower, removed_servers, counts_excluded_slots=False).unplaced_slots)
 
     def _grant_storage(self, borrower: Borrower) -> Borrower:
         """All suitable nodes are lent, because a few could not take the data rate of a whole cell."""

@@ -72,12 +72,19 @@ class CapacityTracker:
     """It is valid for one configuration and one set of `draining_servers`."""
 
     def __init__(
-        self, table: SlotTable, progress: ProgressTable, membership: Membership, draining_servers: Collection[str]
+        self,
+        table: SlotTable,
+        progress: ProgressTable,
+        membership: Membership,
+        draining_servers: Collection[str],
+        excluded_slots: frozenset[SlotId] = frozenset(),
     ) -> None:
         self._progress = progress
         self._membership = membership
         self.spec = membership.spec
         self.draining_servers = draining_servers
+        # The lease reconciler keeps this current.
+        self.excluded_slots = excluded_slots
         self._weights = _compute_weights({slot.slot: slot.dump_bytes_per_s for slot in self.spec.slots})
         members = membership.list_members(NodeKind.READOUT)
         self._refresh_times = {member.node.name: membership.clock.time for member in members}
@@ -121,6 +128,7 @@ class CapacityTracker:
             self._weights[slot],
             excluded_servers=excluded_servers,
             cabled_servers=self.spec.cabled_servers.get(slot),
+            is_excluded=slot in self.excluded_slots,
         )
 
     def list_measured_candidates(self) -> list[Candidate]:

@@ -11,7 +11,7 @@ saved meanwhile. The few that are not, or that are behind, are endangered, and d
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ from runctl.controller.cell.slots.eviction import Cause, ControllerView, SlotHis
 from runctl.controller.cell.slots.grants import retire_leases
 from runctl.controller.cell.slots.move_events import MoveRecorder, OwnerChange
 from runctl.controller.cell.slots.nodesets import NodesetSelector
+from runctl.controller.cell.slots.placement import Candidate, SlotLoad
 from runctl.controller.cell.slots.planning import SlotNeeds, SlotPlanner
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
@@ -163,6 +164,10 @@ class LeaseReconciler:
             self._actors = {}
         self._moves.flush_events()
 
+    def displace_excluded_slots(self, loads: Sequence[SlotLoad], processes: Sequence[Candidate]) -> None:
+        """Start to make room in `processes` for `loads`, which are another cell's."""
+        self._set_targets(dict.fromkeys(self.get_planner().displace_excluded_slots(loads, processes).excluded_slots))
+
     def list_conditions(self) -> Iterator[Condition]:
         yield from self._bottlenecks.list_conditions()
         for key, slots, description, remedy in (
@@ -217,7 +222,9 @@ class LeaseReconciler:
 
     def _create_planner(self) -> SlotPlanner:
         membership = self._membership
-        capacity = CapacityTracker(self._table, self._progress, membership, self._get_directives().draining_servers)
+        draining_servers = self._get_directives().draining_servers
+        excluded_slots = self._writers.refresh_excluded_slots(self._get_present_tick())
+        capacity = CapacityTracker(self._table, self._progress, membership, draining_servers, excluded_slots)
         self._storage_nodes = list_storage_nodes(membership, self._get_directives())
         selector = NodesetSelector(self._storage_nodes, membership.spec.replica_count)
         planner = SlotPlanner(membership, capacity, selector, self._histories)
@@ -269,6 +276,7 @@ class LeaseReconciler:
         self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self.is_booting()
         self._view = self._writers.assess_view()
         self._refresh_storage_nodes()
+        self._refresh_exclusions()
         for node in self._writers.list_overdue_nodes():
             self._queue_unwatched_slots(self._table.slots_by_node[node])
         if self._has_capacity_changed and self._can_place and self._can_commit():
@@ -277,6 +285,22 @@ class LeaseReconciler:
             for slot in sorted(self._waiting_slots):
                 has_owner = self._table.get_record(slot).owner is not None
                 self._queue_slots([slot], WorkPriority.NODESETS if has_owner else WorkPriority.LEASES)
+
+    def _refresh_exclusions(self) -> None:
+        capacity = self._planner.capacity
+        excluded_slots = self._writers.refresh_excluded_slots(self._get_present_tick())
+        changed_slots, capacity.excluded_slots = sorted(capacity.excluded_slots ^ excluded_slots), excluded_slots
+        records = list(map(self._get_expected_record, changed_slots))
+        for record in records:
+            self._planner.account_record(record)
+            self._has_capacity_changed = True
+        # A slot that is included again takes back the room that other slots' standbys may have reserved.
+        for node in {node for record in records for node in capacity.get_running_nodes(record) if node}:
+            self._waiting_slots |= capacity.ledger.list_unreserved_slots(node)
+        self._queue_slots(changed_slots)
+        time = self._planner.displacement_time
+        if time is not None and self._clock.time - time > self._membership.timing.eviction_timeout_s:
+            self._planner.displacement_time, self._has_capacity_changed = None, True
 
     def _refresh_storage_nodes(self) -> None:
         nodes = list_storage_nodes(self._membership, self._get_directives())
@@ -314,6 +338,7 @@ class LeaseReconciler:
     def _place_owners(self, _key: None) -> None:
         planner, reports = self.get_planner(), self._progress.reports
         headrooms_s = {slot: reports[slot].ring_headroom_s for slot in planner.unplaced_loads if slot in reports}
+        self._waiting_slots.update(planner.unplaced_loads)
         self._set_targets(planner.place_owners(headrooms_s))
 
     def _set_targets(self, targets: Mapping[SlotId, str | None]) -> None:
@@ -374,11 +399,14 @@ class LeaseReconciler:
         planner.account_record(expected)
         is_declared = slot in self._membership.spec.slots_by_id
         needs_standby = is_declared and expected.owner is not None and not history.is_isolated(self._clock.time)
-        _update_set(self.unreserved_slots, slot, needs_standby and not planner.capacity.ledger.is_reserved(slot))
+        is_unreserved = needs_standby and not planner.capacity.ledger.is_reserved(slot)
+        is_included = slot not in planner.capacity.excluded_slots
+        _update_set(self.unreserved_slots, slot, is_included and is_unreserved)
         needs_owner = is_declared and (expected.owner is None or expected.owner in causes)
-        _update_set(self._waiting_slots, slot, not can_plan or needs_owner or slot in self.unreserved_slots)
+        _update_set(self._waiting_slots, slot, not can_plan or needs_owner or is_unreserved)
         is_stalled = needs_auxiliary and not any(status.is_ready for status in statuses.values())
-        _update_set(self.unserved_slots, slot, needs_owner or (is_stalled and expected.owner == record.owner))
+        is_unserved = needs_owner or (is_stalled and expected.owner == record.owner)
+        _update_set(self.unserved_slots, slot, is_included and is_unserved)
 
     def _set_blocked(self, slot: SlotId, is_blocked: bool) -> None:
         if is_blocked != (slot in self._blocked_slots):

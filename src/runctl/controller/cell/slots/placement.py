@@ -4,6 +4,7 @@ import heapq
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -23,6 +24,8 @@ class SlotLoad(Struct, frozen=True, gc=False):
     cabled_servers: frozenset[str] | None = None
     # The slot is isolated, and its owner has crashed in isolation too.
     needs_own_process: bool = False
+    # No run or dump requests unsaved ticks of it. It has an owner only while no other slot needs that capacity.
+    is_excluded: bool = False
 
     @property
     def rate(self) -> int:
@@ -37,6 +40,10 @@ class SlotLoad(Struct, frozen=True, gc=False):
 
     def count_cabled_servers(self) -> float:
         return float("inf") if self.cabled_servers is None else len(self.cabled_servers)
+
+
+def list_included_loads(loads: Sequence[SlotLoad]) -> list[SlotLoad]:
+    return [load for load in loads if not load.is_excluded]
 
 
 @dataclass(slots=True)
@@ -64,8 +71,19 @@ class Candidate:
     def compute_utilization(self, extra_weight: float = 0.0) -> float:
         return (sum([load.weight for load in self.slot_loads]) + extra_weight) / self.slot_capacity
 
-    def can_accept(self, load: SlotLoad, reserved_loads: Sequence[SlotLoad] = ()) -> bool:
-        loads = [*self.slot_loads, *reserved_loads]
+    def can_accept(self, load: SlotLoad) -> bool:
+        """Return whether the process can own `load` too."""
+        return self._can_add(load, self.slot_loads)
+
+    def can_save(self, load: SlotLoad, other_loads: Sequence[SlotLoad]) -> bool:
+        """Return whether the process can save `load` beside its own slots and `other_loads`, without owning it."""
+        loads = () if load.is_excluded else (*self.slot_loads, *other_loads)
+        return self._can_add(load, list_included_loads(loads))
+
+    def omit_excluded_slots(self) -> "Candidate":
+        return replace(self, slot_loads=list_included_loads(self.slot_loads))
+
+    def _can_add(self, load: SlotLoad, loads: Sequence[SlotLoad]) -> bool:
         return (
             len(loads) < self.slot_capacity
             and (not load.is_isolated or all(map(load.can_share_isolation, loads)))
@@ -83,6 +101,30 @@ def place_slots(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candidate])
     # Small slots may have fragmented the bandwidth that a large one needs.
     by_size = sorted(by_urgency, key=lambda load: (load.is_isolated, -load.dump_bytes_per_s))
     return max(placement, _place_in_order(by_size, candidates), key=len)
+
+
+class Displacement(NamedTuple):
+    # The slots that fit once `excluded_slots` have no owners.
+    waiting_slots: list[SlotId]
+    excluded_slots: list[SlotId]
+
+
+def plan_displacement(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candidate]) -> Displacement:
+    """Make room among `candidates` for `slot_loads`, none of which fits now."""
+    displacement = Displacement([], [])
+    if not slot_loads:
+        return displacement
+    placement = place_slots(slot_loads, [candidate.omit_excluded_slots() for candidate in candidates])
+    copies = {candidate.node: replace(candidate, slot_loads=list(candidate.slot_loads)) for candidate in candidates}
+    for load in slot_loads:
+        if chosen := copies.get(placement.get(load.slot, "")):
+            for other in list(chosen.slot_loads):
+                if other.is_excluded and not chosen.can_accept(load):
+                    chosen.slot_loads.remove(other)
+                    displacement.excluded_slots.append(other.slot)
+            chosen.slot_loads.append(load)
+            displacement.waiting_slots.append(load.slot)
+    return displacement
 
 
 def _place_in_order(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candidate]) -> dict[SlotId, str]:

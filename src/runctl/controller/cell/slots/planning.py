@@ -1,7 +1,7 @@
 """Chooses one slot's writers and nodeset, given the evictions. It does no I/O."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,7 +10,14 @@ from runctl.controller.cell.slots.capacity import CapacityTracker
 from runctl.controller.cell.slots.eviction import Cause, SlotHistory, Statuses
 from runctl.controller.cell.slots.grants import ACTIVE_ROLES, assign_writers
 from runctl.controller.cell.slots.nodesets import Nodeset, NodesetAllocator, NodesetSelector
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad, place_slots
+from runctl.controller.cell.slots.placement import (
+    Candidate,
+    Displacement,
+    SlotLoad,
+    list_included_loads,
+    place_slots,
+    plan_displacement,
+)
 from runctl.controller.cell.slots.standbys import SlotNodes
 from runctl.controller.servers.membership import Membership
 from runctl.model.identifiers import NodeKind, SlotId
@@ -45,6 +52,8 @@ class SlotPlanner:
         self.targets: dict[SlotId, str | None] = {}
         # The slots that wait for `place_owners`.
         self.unplaced_loads: dict[SlotId, SlotLoad] = {}
+        # When excluded slots last gave up their owners. Until this is None again, no excluded slot takes that room.
+        self.displacement_time: float | None = None
         # The processes with room for an auxiliary lease, and those of them that keep up. They are cached between two
         # refreshes, because in an overloaded cluster every slot asks and no process qualifies.
         self._spare_processes: list[Candidate] | None = None
@@ -77,19 +86,41 @@ class SlotPlanner:
             self.nodesets.remove_slot(slot)
 
     def place_owners(self, headrooms_s: Mapping[SlotId, float]) -> dict[SlotId, str | None]:
-        """Return a target for each of `unplaced_loads`. They compete for capacity, so they are placed together."""
+        """Return a target for each of `unplaced_loads`. They compete for capacity, so they are placed together.
+
+        A slot that displaces an excluded one gets no target yet, so that no process ever has too many owners.
+        """
         loads = [
             replace(load, ring_headroom_s=headrooms_s.get(slot, 0.0)) for slot, load in self.unplaced_loads.items()
         ]
         self.unplaced_loads = {}
-        placement = place_slots(loads, self._ledger.list_candidates())
-        for load in loads:
-            if load.slot in placement:
-                self._ledger.set_slot(load, SlotNodes(placement[load.slot]))
+        targets: dict[SlotId, str | None] = dict.fromkeys(load.slot for load in loads)
+
+        def place_loads(selected: list[SlotLoad]) -> None:
+            remaining = [load for load in selected if targets[load.slot] is None]
+            placement = place_slots(remaining, self._ledger.list_candidates()) if remaining else {}
+            targets.update(placement)
+            for load in remaining:
+                if load.slot in placement:
+                    self._ledger.set_slot(load, SlotNodes(placement[load.slot]))
+
+        included = list_included_loads(loads)
+        place_loads(included)
         # Without an empty process, a slot that has not crashed its owners in isolation too joins ordinary slots.
-        if remaining := [_relax_isolation(load) for load in loads if load.is_isolated and load.slot not in placement]:
-            placement |= place_slots(remaining, self._ledger.list_candidates())
-        return {load.slot: placement.get(load.slot) for load in loads}
+        place_loads([_relax_isolation(load) for load in included if load.is_isolated])
+        unplaced = [_relax_isolation(load) for load in included if targets[load.slot] is None]
+        displacement = self.displace_excluded_slots(unplaced, self._ledger.list_candidates())
+        if self.displacement_time is None:
+            place_loads([load for load in loads if load.is_excluded])
+        targets |= dict.fromkeys(displacement.excluded_slots)
+        return {slot: node for slot, node in targets.items() if slot not in displacement.waiting_slots}
+
+    def displace_excluded_slots(self, loads: Sequence[SlotLoad], processes: Sequence[Candidate]) -> Displacement:
+        """Choose the excluded slots that must leave `processes` for `loads`. The caller sets their targets to None."""
+        displacement = plan_displacement(loads if self.capacity.excluded_slots else [], processes)
+        if displacement.excluded_slots:
+            self.displacement_time = self._membership.clock.time
+        return displacement
 
     def sort_slots(self, owners: Mapping[SlotId, str | None]) -> list[SlotId]:
         """Return the slots of `owners` in the order in which they should choose their standbys and nodesets.
@@ -113,7 +144,7 @@ class SlotPlanner:
         A slot that needs an owner, and has no writer to promote, is left unchanged and added to `unplaced_loads`.
         """
         slot, spec = record.slot, self.capacity.spec
-        if slot not in spec.slots_by_id:
+        if slot not in spec.slots_by_id or self._is_displaced(slot):
             return assign_writers(record, None, None, (), spec.replica_count)
         evicted_nodes = {writer.node for writer in needs.causes if not self._membership.has_exited(writer)}
         load, nodes = self.build_load(slot, self._list_servers(evicted_nodes)), self.capacity.get_running_nodes(record)
@@ -134,6 +165,10 @@ class SlotPlanner:
         if not has_new_owner and needs.needs_auxiliary and (auxiliary is None or needs.is_auxiliary_too_slow):
             auxiliary = self._select_auxiliary(load, SlotNodes(owner, standby, auxiliary), needs.statuses) or auxiliary
         return self._assign_nodes(record, SlotNodes(owner, standby, auxiliary))
+
+    def _is_displaced(self, slot: SlotId) -> bool:
+        """Unlike other slots, an excluded one gives up a live owner although no process has room for it."""
+        return slot in self.capacity.excluded_slots and slot in self.targets and self.targets[slot] is None
 
     def _list_servers(self, nodes: Iterable[str | None]) -> tuple[str, ...]:
         return tuple(sorted(self._ledger.processes[node].server for node in nodes if node))

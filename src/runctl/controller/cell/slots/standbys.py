@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Iterator
 from statistics import fmean
 from typing import NamedTuple
 
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad
+from runctl.controller.cell.slots.placement import Candidate, SlotLoad, list_included_loads
 from runctl.model.identifiers import SlotId
 
 # Smaller differences in how often processes are behind are noise, and then the least loaded one is preferred.
@@ -62,6 +62,7 @@ class CapacityLedger:
         """The ledger maintains the `slot_loads` of `processes`, which must be empty."""
         self.processes = {process.node: process for process in processes}
         self._entries: dict[SlotId, tuple[SlotLoad, SlotNodes]] = {}
+        self._excluded_slots: set[SlotId] = set()
         self._rack_processes: defaultdict[str, list[Candidate]] = defaultdict(list)
         # The `slot_capacity` of the available processes.
         self._capacities: Counter[Domain] = Counter()
@@ -94,6 +95,8 @@ class CapacityLedger:
         if self._entries.get(load.slot) != (load, nodes):
             self.remove_slot(load.slot)
             self._entries[load.slot] = load, nodes
+            if load.is_excluded:
+                self._excluded_slots.add(load.slot)
             for loads in self._list_load_lists(nodes):
                 loads.append(load)
             self._add_rate(nodes, load.rate, 1)
@@ -101,6 +104,7 @@ class CapacityLedger:
     def remove_slot(self, slot: SlotId) -> None:
         if slot in self._entries:
             load, nodes = self._entries.pop(slot)
+            self._excluded_slots.discard(slot)
             for loads in self._list_load_lists(nodes):
                 loads.remove(load)
             self._add_rate(nodes, -load.rate, -1)
@@ -115,7 +119,7 @@ class CapacityLedger:
             return False
         owner, standby = self.processes[nodes.owner], self.processes[nodes.standby]
         earlier = [other for other in self._started_loads[standby.node][_get_rack_domain(owner)] if other.slot < slot]
-        return standby.rack != owner.rack and standby.can_accept(load, earlier)
+        return standby.rack != owner.rack and standby.can_save(load, earlier)
 
     def list_unreserved_slots(self, standby_node: str) -> set[SlotId]:
         slots = {load.slot for loads in self._started_loads[standby_node].values() for load in loads}
@@ -164,7 +168,7 @@ class CapacityLedger:
         if not process.is_available:
             return False
         leased_slots = [load.slot for load in (*process.slot_loads, *self._auxiliary_loads[process.node])]
-        return len({*leased_slots, *process.saving_slots}) < process.slot_capacity
+        return len({*leased_slots, *process.saving_slots} - self._excluded_slots) < process.slot_capacity
 
     def select_auxiliary(
         self, load: SlotLoad, candidates: Iterable[Candidate], failed_nodes: Collection[str]
@@ -188,7 +192,7 @@ class CapacityLedger:
             )
 
         for process in sorted(candidates, key=rank_process):
-            if self.has_spare_capacity(process) and process.can_accept(load, self._auxiliary_loads[process.node]):
+            if self.has_spare_capacity(process) and process.can_save(load, self._auxiliary_loads[process.node]):
                 return process.node
         return None
 
@@ -218,7 +222,8 @@ class CapacityLedger:
         def has_room(process: Candidate) -> bool:
             if domain is None:
                 return True
-            slot_count = len(process.slot_loads) + len(self._started_loads[process.node].get(domain, ()))
+            loads = [*process.slot_loads, *self._started_loads[process.node].get(domain, ())]
+            slot_count = len(list_included_loads(loads) if self._excluded_slots else loads)
             return slot_count < process.slot_capacity and domain not in _list_domains(process)
 
         def rank_rack(rack: str) -> tuple[float, float]:
@@ -235,7 +240,7 @@ class CapacityLedger:
     def _assess_standby(self, load: SlotLoad, owner: Candidate, standby: Candidate) -> StandbyRisks:
         def can_reserve(domain: Domain) -> bool:
             started_loads = self._started_loads[standby.node].get(domain, ())
-            return domain not in _list_domains(standby) and standby.can_accept(load, started_loads)
+            return domain not in _list_domains(standby) and standby.can_save(load, started_loads)
 
         is_reserved = can_reserve(_get_rack_domain(owner))
         return StandbyRisks(

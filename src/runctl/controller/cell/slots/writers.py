@@ -11,8 +11,11 @@ from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Member, Membership
 from runctl.model.identifiers import Address, NodeKind, SlotId
 from runctl.model.leases import Lease, SlotRecord, Writer
+from runctl.model.schedule import Schedule
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, intersect_ranges, to_ticks
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import WORKING_STATES, CaptureState, ReportProgress, SlotProgress
+from runctl.runs.exclusions import collect_fully_excluded_slots
 
 # Beyond the flush interval and the front-end's latency. A slot whose standby helps a slow owner in time stays below
 # this unsaved age.
@@ -33,6 +36,29 @@ class WriterMonitor:
         self._requests = requests
         self._membership = membership
         self._is_frontend_working = is_frontend_working
+        self._excluded_slots: frozenset[SlotId] = frozenset()
+        self._excluded_schedule: Schedule | None = None
+
+    def refresh_excluded_slots(self, present_tick: Tick | None) -> frozenset[SlotId]:
+        """Return the slots that are excluded from runs and dumps, and have no requested, unsaved tick in the ring.
+
+        Older ticks can stay pending for as long as storage nodes are down.
+        """
+        oldest_tick = Tick((present_tick or MIN_TICK) - to_ticks(self._membership.spec.ring_depth_s))
+        schedule, specs = self._requests.schedule, self._membership.spec.slots_by_id
+        known_slots = self._excluded_slots if schedule is self._excluded_schedule else ()
+
+        def has_unsaved_ticks(slot: SlotId) -> bool:
+            for stream in specs[slot].streams:
+                readable = clip_ranges(self._requests.list_ranges(slot, stream), oldest_tick, MAX_TICK)
+                if intersect_ranges(self._progress.list_unsaved_ranges(slot, stream), readable):
+                    return True
+            return False
+
+        slots = [slot for slot in collect_fully_excluded_slots(schedule.exclusions) if slot in specs]
+        self._excluded_slots = frozenset(slot for slot in slots if slot in known_slots or not has_unsaved_ticks(slot))
+        self._excluded_schedule = schedule
+        return self._excluded_slots
 
     def list_unusual_slots(self, message: ReportProgress, selector: NodesetSelector) -> set[SlotId]:
         """Return the slots for which `message` shows anything but an owner that keeps up, or an idle standby."""
@@ -132,9 +158,11 @@ class WriterMonitor:
     def _can_hold_slot(self, member: Member, writer: Writer, slot: SlotId) -> bool:
         owned_slots = self._table.slots_by_owner.get(writer, ())
         capacity = get_share(self._membership, member.node).slot_count
-        if capacity == 0 or (len(owned_slots) > capacity and slot in sorted(owned_slots)[capacity:]):
-            return False
-        return self._membership.spec.is_cabled(slot, member.node.server.name)
+        if len(owned_slots) > capacity:
+            ranked_slots = sorted(owned_slots, key=lambda owned: (owned in self._excluded_slots, owned))
+            if slot in ranked_slots[capacity:]:
+                return False
+        return capacity > 0 and self._membership.spec.is_cabled(slot, member.node.server.name)
 
     def _measure_silence(self, member: Member, writer: Writer) -> float:
         """Every controller receives the heartbeats, so a new term does not start counting again."""
