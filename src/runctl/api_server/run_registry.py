@@ -24,13 +24,13 @@ from runctl.model.ticks import MAX_TICK
 from runctl.protocol.runs import GetLogProgress, LogProgress
 from runctl.runs.accounting import CaptureSnapshot
 from runctl.runs.coverage import get_group_slots
-from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
+from runctl.runs.tables import CONTROL, DUMPS, REBUILD, REGISTRY_VERSION, RUNS
 
 PROGRESS_TIMEOUT_S = 1.5
 
 
 class RecordCache(Generic[RecordT]):
-    """A settled record never changes, so each is read from etcd once."""
+    """Settled records change only together with REGISTRY_VERSION, so each is read from etcd once per version."""
 
     def __init__(self, store: Store, table: Table[RecordT]) -> None:
         self._store = store
@@ -56,20 +56,28 @@ class RunRegistry:
 
     def __init__(self, context: ApiContext) -> None:
         self._context = context
+        self._registry_version: bytes | None = None
         self._clear_caches()
-        # The recovery of a restored store rewrites the registry, and it starts a new term.
+        # A store that goes back in time keeps its REGISTRY_VERSION until it is recovered, but it ends the term.
         context.mirror.get_view(TERM).listeners.append(lambda *_: self._clear_caches())
 
     def _clear_caches(self) -> None:
         self._runs = RecordCache(self._context.store, RUNS)
         self._dumps = RecordCache(self._context.store, DUMPS)
 
+    async def _read_control(self) -> ControlRecord:
+        control, version = (await self._context.store.get_keys([CONTROL.prefix, REGISTRY_VERSION.prefix])).entries
+        if version.value != self._registry_version:
+            self._registry_version = version.value
+            self._clear_caches()
+        return CONTROL.decode(control.value) if control.value else ControlRecord()
+
     async def list_runs(self) -> list[RunRecord]:
-        control = await read_control(self._context)
+        control = await self._read_control()
         return await self._runs.list_records(list(control.runs.values()), control.last_run_number)
 
     async def list_dumps(self) -> list[DumpRecord]:
-        control = await read_control(self._context)
+        control = await self._read_control()
         return await self._dumps.list_records(list(control.dumps.values()), control.last_dump_number)
 
 

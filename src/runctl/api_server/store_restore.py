@@ -29,7 +29,7 @@ from runctl.model.control import ControlRecord
 from runctl.model.gaps import Gap
 from runctl.model.ticks import Tick, TickRange, TickSet
 from runctl.runs.live_time_records import LIVE_TIME
-from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, settle_record
+from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, build_registry_version_put, settle_record
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
@@ -78,7 +78,10 @@ async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any
             continue
         if record != current:
             puts[key] = table.encode(record)
-    return Transaction({key: stored[key].revision if key in stored else ABSENT_REVISION for key in puts}, puts)
+    compares = {key: stored[key].revision if key in stored else ABSENT_REVISION for key in puts}
+    if any(key.startswith((RUNS.prefix, DUMPS.prefix)) for key in puts):
+        puts |= build_registry_version_put()
+    return Transaction(compares, puts)
 
 
 def _merge_control(backup: ControlRecord, current: ControlRecord | None) -> ControlRecord:

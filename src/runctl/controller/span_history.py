@@ -8,7 +8,7 @@ from runctl.etcd.keys import Table, ValueT
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Entry, Store
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord
-from runctl.runs.tables import CONTROL, DUMPS, RUNS
+from runctl.runs.tables import CONTROL, DUMPS, REGISTRY_VERSION, RUNS
 
 # Small transactions do not delay the commits of a failover.
 KEYS_PER_TRANSACTION = 100
@@ -31,6 +31,8 @@ class SpanHistory:
         self._store = mirror.store
         self._control = mirror.get_view(CONTROL)
         self._control_revision = -1
+        self._registry_version = mirror.get_view(REGISTRY_VERSION)
+        self._read_registry_version: str | None = None
         # Of two concurrent refreshes, the older read could otherwise be applied last, and never be repeated.
         self._refresh_lock = asyncio.Lock()
         self._spans_by_key: dict[str, list[Span]] = {}
@@ -49,6 +51,10 @@ class SpanHistory:
             await self._read_changed_records()
 
     async def _read_changed_records(self) -> None:
+        if (version := self._registry_version.get()) != self._read_registry_version:
+            # A restore adds records below the highest number that has been read.
+            self._read_registry_version, self._control_revision = version, -1
+            self._last_numbers = dict.fromkeys(self._last_numbers, 0)
         revision = self._control.get_revision()
         if revision == self._control_revision:
             return

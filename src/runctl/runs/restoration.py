@@ -1,5 +1,7 @@
 """Brings the control record and the registry of an older store up to what the cluster has seen."""
 
+import secrets
+
 from msgspec.structs import replace
 
 from runctl.model.control import ControlRecord, DumpRecord, RunState
@@ -7,6 +9,7 @@ from runctl.model.run_state_cache import RecordT
 from runctl.model.ticks import MAX_TICK, Tick, clip_ranges
 from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.change import ControlChange
+from runctl.runs.tables import REGISTRY_VERSION
 
 # A client may have been given numbers that no surviving daemon had heard of yet, so this many are skipped.
 SKIPPED_NUMBER_COUNT = 10
@@ -24,6 +27,11 @@ def skip_used_numbers(change: ControlChange, marks: HighWaterMarks) -> None:
     for name in change.control.partitions:
         last_number = change.control.get_partition(name).last_queue_number
         change.update_partition(name, last_queue_number=last_number + SKIPPED_QUEUE_NUMBER_COUNT)
+
+
+def build_registry_version_put() -> dict[str, bytes]:
+    """The value is random, because an older store would repeat a counter or a revision."""
+    return {REGISTRY_VERSION.prefix: REGISTRY_VERSION.encode(secrets.token_hex(8))}
 
 
 def compute_rebuild_tick(stored: ControlRecord, previous_tick: Tick | None) -> Tick:

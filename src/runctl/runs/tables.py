@@ -12,6 +12,8 @@ REBUILD = Table(STATE_PREFIX + "rebuild", Tick)
 # Keyed by number. They are written with every change, so they hold open runs and dumps too.
 RUNS = Table(HISTORY_PREFIX + "runs/", RunRecord)
 DUMPS = Table(HISTORY_PREFIX + "dumps/", DumpRecord)
+# A random value. Each transaction that adds or replaces settled records writes a new one, which invalidates all caches.
+REGISTRY_VERSION = Table(STATE_PREFIX + "registry_version", str)
 # Keyed by a digest of the alert's ID.
 ALERTS = Table(HISTORY_PREFIX + "alerts/", AlertRecord)
 

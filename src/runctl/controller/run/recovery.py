@@ -30,7 +30,7 @@ from runctl.model.run_state_cache import RecordT, merge_records
 from runctl.model.spec import select_spread_nodes
 from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
 from runctl.runs.change import ControlChange
-from runctl.runs.restoration import compute_rebuild_tick, settle_record, skip_used_numbers
+from runctl.runs.restoration import build_registry_version_put, compute_rebuild_tick, settle_record, skip_used_numbers
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
@@ -124,7 +124,7 @@ class RunStateRecovery:
         if not self._cell_orders.values:
             # A node that the older store declares lost may have been readmitted since.
             puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
-        puts |= self._build_spec_puts()
+        puts |= self._build_spec_puts() | build_registry_version_put()
         puts |= {CELL_RECOVERIES.build_key(cell): CELL_RECOVERIES.encode(evidence) for cell in change.spec.cell_ids}
         puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
         # Declared processes are placed again, with epochs that derive from this term.
