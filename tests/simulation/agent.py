@@ -8,7 +8,9 @@ from unittest.mock import patch
 
 from runctl.agent.windows import WindowRelay
 from runctl.node.link import ControllerLink
+from runctl.node.spec_codec import pack_spec
 from runctl.protocol.membership import NodeExit
+from runctl.protocol.processes import GetCachedSpec, PackedSpec
 from runctl.transport.connection import Router
 
 
@@ -27,6 +29,8 @@ class SimulatedAgent:
             node=node, directory=Path("/nonexistent"), network=network, spec=spec, incarnation=incarnation, pid=0
         )
         self._link = ControllerLink(context, RouterWithoutProcesses())
+        self._link.add(GetCachedSpec, self._get_cached_spec)
+        self.cached_spec = spec
         alerts = list(previous_agent.relay.alerts._synced_alerts) if previous_agent else []
         with patch("runctl.agent.alerts.load_alerts", lambda _: alerts):
             self.relay = WindowRelay(context, self._link, lambda: spec, lambda *_: None)
@@ -36,6 +40,11 @@ class SimulatedAgent:
         self.relay.add_handlers(router)
         await self._network.listen(self._node.address, router)
         await asyncio.gather(self._link.run(), self.relay.run())
+
+    def _get_cached_spec(self, _, request):
+        return PackedSpec(
+            pack_spec(self.cached_spec) if self.cached_spec.generation > request.known_generation else b""
+        )
 
     async def report_exit(self, name, pid):
         self._link.broadcast(NodeExit(name, pid))

@@ -30,12 +30,15 @@ from runctl.model.spec import DATA_KINDS, FIRST_CELL, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
+from runctl.node.spec_codec import pack_spec
 from runctl.protocol.credentials import CheckCredentials
 from runctl.protocol.membership import NodeExit, ScheduleUpdate
 from runctl.protocol.processes import (
     FailuresRecorded,
+    GetCachedSpec,
     GetSpec,
     OutputPage,
+    PackedSpec,
     ProcessReport,
     ReadOutput,
     RebootCommandStatus,
@@ -98,6 +101,7 @@ class Agent:
         router.add(RestartProcess, self._restart_process)
         router.add(RunRebootCommand, self._run_reboot_command)
         self._link = ControllerLink(context, router)
+        self._link.add(GetCachedSpec, self._get_cached_spec)
         self._link.marks = cache.record.marks
         self._link.run_state_cache = cache.record.run_state_cache
         self._link.on_leadership = self._accept_leadership
@@ -207,6 +211,12 @@ class Agent:
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:
         self._spec_version = version
         self._spec_changed.notify()
+
+    def _get_cached_spec(self, _: Connection, request: GetCachedSpec) -> PackedSpec:
+        if (generation := self._cache.record.generation) <= request.known_generation:
+            return PackedSpec(b"")
+        spec = self._cache.spec
+        return PackedSpec(pack_spec(replace(spec, generation=generation, assigned_cells=spec.cells)))
 
     def _accept_assignment(self, _: Connection, assignment: ReplicaAssignment) -> None:
         self._replicas = [ProcessIdentity(replica.name, NodeKind.DECLARED, replica) for replica in assignment.replicas]

@@ -80,6 +80,12 @@ class GetSpec(Request[PackedSpec]):
     pass
 
 
+class GetCachedSpec(Request[PackedSpec]):
+    """From any run controller to an agent. The reply is empty unless the agent's spec is above `known_generation`."""
+
+    known_generation: int
+
+
 class ReplicaAssignment(Message):
     """Every replica of one server. The agent stops any replica that is not listed with the same epoch."""
 

@@ -6,16 +6,18 @@ from collections.abc import Callable
 from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
 from runctl.controller.process import Controller
 from runctl.controller.rollback_detector import ObservedState
+from runctl.controller.run.agent_specs import AgentSpecs
 from runctl.controller.run.term import RunTerm
 from runctl.controller.run.witness import RunWitness
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import RUN_CONTROLLER_KEYS
+from runctl.etcd.keys import RUN_CONTROLLER_KEYS, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Store
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
 from runctl.node.context import NodeContext
-from runctl.protocol.membership import NodeExit
+from runctl.protocol.membership import HighWaterMarks, NodeExit, Register
 from runctl.transport.connection import Connection
 
 
@@ -24,17 +26,36 @@ class RunController(Controller[RunWitness]):
         super().__init__(node, store, lambda mirror: RunWitness(mirror, state))
         # The checkpoints and the archive's losses, which no cell needs.
         self._own_mirror = Mirror(store, RUN_CONTROLLER_KEYS)
+        self._agent_specs = AgentSpecs(self._membership, self._accept_agent_spec)
         self.add(NodeExit, self._record_exit)
 
     def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
         store = TermStore(self._mirror, term, self._node.node.name)
         return RunTerm(
-            self._node, store, self._membership, self._clock, record_message, self.rollback_detector, self._own_mirror
+            self._node,
+            store,
+            self._membership,
+            self._clock,
+            record_message,
+            self.rollback_detector,
+            self._own_mirror,
+            self._agent_specs,
         )
+
+    def _register_member(self, connection: Connection, registration: Register) -> None:
+        if not self._agent_specs.accept_unknown_agent(connection, registration):
+            super()._register_member(connection, registration)
+
+    def _accept_agent_spec(self, spec: ClusterSpec) -> None:
+        """The reconcilers of a term follow only the store's spec. If that is older, the mark ends the term."""
+        self._add_marks(HighWaterMarks(spec_generation=spec.generation))
+        if self._reconcilers is None:
+            self._apply_spec(SPEC.prefix, None, spec)
 
     async def _run_background_tasks(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._own_mirror.run())
+            group.create_task(self._agent_specs.run())
             await self.rollback_detector.follow_registry()
 
     async def _catch_up_with_term(self) -> None:

@@ -15,6 +15,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from runctl.controller.batching import merge_transactions
+from runctl.controller.run.agent_specs import AgentSpecs
 from runctl.controller.run.witness import RunWitness
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
@@ -27,7 +28,7 @@ from runctl.model.formatting import format_tick
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import RecordT, merge_records
-from runctl.model.spec import select_spread_nodes
+from runctl.model.spec import ClusterSpec, select_spread_nodes
 from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
 from runctl.runs.change import ControlChange
 from runctl.runs.restoration import build_registry_version_put, compute_rebuild_tick, settle_record, skip_used_numbers
@@ -48,11 +49,13 @@ class RunStateRecovery:
     _membership: Membership
     _detector: RunWitness
     _peers: PeerPool
+    _specs: AgentSpecs
 
     def __post_init__(self) -> None:
         self._requests = self._store.mirror.get_view(RECOVERY)
         self._cell_orders = self._store.mirror.get_view(CELL_RECOVERIES)
         self._evidence: str | None = None
+        self._is_waiting_for_spec = False
 
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
@@ -60,8 +63,7 @@ class RunStateRecovery:
         if evidence := self._evidence:
             logger.warning("recovering an older store: %s", evidence)
             activate()
-            await self._collect_run_state_caches()
-            while not await self._restore_control(evidence):
+            while not (await self._collect_state() and await self._restore_control(evidence)):
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
             self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
         self._evidence = None
@@ -71,14 +73,24 @@ class RunStateRecovery:
     def list_conditions(self) -> Iterator[Condition]:
         if self._evidence:
             cause = f"etcd is older than the cluster ({self._evidence}), so it is being recovered from storage"
-            yield Condition(
-                key="store_recovery", health=Health.DEGRADED, cause=cause, remedy="none; this takes a few seconds"
-            )
+            remedy = "none; this takes a few seconds"
+            if self._is_waiting_for_spec:
+                remedy = "start the servers that are down; no agent that answers has the latest configuration"
+            yield Condition(key="store_recovery", health=Health.DEGRADED, cause=cause, remedy=remedy)
 
     def _observe_request(self, _key: str, _old: str | None, evidence: str | None) -> None:
         """A cell has found that the store is older. The reconcilers have acted on it, so a new term must recover it."""
         if evidence:
             self._store.is_rolled_back = True
+
+    async def _collect_state(self) -> bool:
+        """Return False until the spec is known. An older one would leave later storage nodes out of the logs."""
+        generation = self._detector.state.marks.spec_generation
+        self._is_waiting_for_spec = not await self._specs.fetch_newest_spec(generation)
+        if self._is_waiting_for_spec:
+            return False
+        await self._collect_run_state_caches()
+        return self._detector.state.marks.spec_generation <= max(generation, self._specs.get_newest_spec().generation)
 
     async def _collect_run_state_caches(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""
@@ -86,7 +98,8 @@ class RunStateRecovery:
             self._membership.list_members(NodeKind.AGENT),
             key=lambda agent: (agent.is_reachable, agent.marks.schedule_version),
         )
-        readouts = select_spread_nodes(self._membership.spec.list_nodes(NodeKind.READOUT), "", MAX_CACHE_SOURCE_COUNT)
+        spec = self._specs.get_newest_spec()
+        readouts = select_spread_nodes(spec.list_nodes(NodeKind.READOUT), "", MAX_CACHE_SOURCE_COUNT)
         calls: list[Callable[[GetRunStateCache, float], Awaitable[RunStateCacheReport]]] = [
             *(partial(self._membership.call_member, agent.node.name) for agent in agents[-MAX_CACHE_SOURCE_COUNT:]),
             *(partial(self._peers.call, node.address) for node in readouts),
@@ -105,7 +118,9 @@ class RunStateRecovery:
         mirror, seen = self._store.mirror, self._detector.state
         stored = self._store.control
         revisions = mirror.get_view(CONTROL).get_revision(), mirror.get_view(SPEC).get_revision()
-        change = ControlChange(stored, self._membership.spec, None, self._store.controller_name)
+        change = ControlChange(stored, self._specs.get_newest_spec(), None, self._store.controller_name)
+        # Before any await, because a daemon that registers meanwhile can raise the marks.
+        puts = self._build_spec_puts(change.spec) | build_registry_version_put()
         change.control = max(seen.control, stored, key=lambda control: control.schedule_version)
         if change.control.schedule_version < seen.marks.schedule_version:
             change.add_event(
@@ -116,7 +131,7 @@ class RunStateRecovery:
             )
         skip_used_numbers(change, seen.marks)
         try:
-            puts = await self._settle_records(RUNS, merge_records(stored.runs, seen.runs.values()), change.control)
+            puts |= await self._settle_records(RUNS, merge_records(stored.runs, seen.runs.values()), change.control)
             puts |= await self._settle_records(DUMPS, merge_records(stored.dumps, seen.dumps.values()), change.control)
         except StoreUnavailableError as error:
             logger.warning("cannot read the registry of the older store: %s", error)
@@ -124,7 +139,6 @@ class RunStateRecovery:
         if not self._cell_orders.values:
             # A node that the older store declares lost may have been readmitted since.
             puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
-        puts |= self._build_spec_puts() | build_registry_version_put()
         puts |= {CELL_RECOVERIES.build_key(cell): CELL_RECOVERIES.encode(evidence) for cell in change.spec.cell_ids}
         puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
         # Declared processes are placed again, with epochs that derive from this term.
@@ -134,9 +148,8 @@ class RunStateRecovery:
         logger.info("the commit that restores the control record has outcome=%s", outcome.name)
         return outcome is Outcome.APPLIED
 
-    def _build_spec_puts(self) -> dict[str, bytes]:
+    def _build_spec_puts(self, spec: ClusterSpec) -> dict[str, bytes]:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
-        spec = self._membership.spec
         # A cluster with anything to recover has had a spec, even if only storage's epochs are left to show it. No
         # lease is granted while the store has none.
         seen_generation = max(1, self._detector.state.marks.spec_generation)

@@ -7,6 +7,7 @@ from operator import attrgetter
 
 from runctl.controller.disk_health import list_disks
 from runctl.controller.health import list_cluster_clock_conditions
+from runctl.controller.run.agent_specs import AgentSpecs
 from runctl.controller.run.alarms import AlarmReconciler
 from runctl.controller.run.alerts import AlertRecorder
 from runctl.controller.run.archive.reconciler import ArchiveReconciler
@@ -67,6 +68,7 @@ class RunTerm(ActiveTerm):
         record_message: Callable[[], None],
         witness: RunWitness,
         own_mirror: Mirror,
+        agent_specs: AgentSpecs,
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
         self._network = node.network
@@ -78,7 +80,7 @@ class RunTerm(ActiveTerm):
         self._schedule_lag = ScheduleLagMonitor(store)
         self._hazards = DrainHazards(store, membership, cells)
         self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))
-        self._recovery = RunStateRecovery(store, membership, witness, self._peers)
+        self._recovery = RunStateRecovery(store, membership, witness, self._peers, agent_specs)
         self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = [
             lambda: list_disks(membership, store.directives)

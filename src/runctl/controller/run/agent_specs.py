@@ -1,0 +1,88 @@
+"""Fetches the applied spec from the agents, for a run controller whose own is older, such as that of its bundle."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from runctl.controller.servers.membership import Membership
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec
+from runctl.node.signals import Signal
+from runctl.node.spec_codec import unpack_spec
+from runctl.protocol.membership import Register
+from runctl.protocol.processes import GetCachedSpec
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError, UnreachableError
+
+logger = logging.getLogger(__name__)
+
+QUERY_TIMEOUT_S = 2.0
+# These agents are asked before all others, which then have no newer spec to send.
+FIRST_SOURCE_COUNT = 3
+
+
+class AgentSpecs:
+    """Call `run` in a task."""
+
+    def __init__(self, membership: Membership, on_newer_spec: Callable[[ClusterSpec], None]) -> None:
+        self._membership = membership
+        self._on_newer_spec = on_newer_spec
+        self._fetched_spec = membership.cluster_spec
+        # By node name: the generation with which an agent that is no member has registered, and its connection.
+        self._unknown_agents: dict[str, tuple[int, Connection]] = {}
+        self._agent_registered = Signal()
+
+    def get_newest_spec(self) -> ClusterSpec:
+        return max(self._membership.cluster_spec, self._fetched_spec, key=lambda spec: spec.generation)
+
+    def accept_unknown_agent(self, connection: Connection, registration: Register) -> bool:
+        """Return whether a newer spec may list the sender. If so, `run` asks it for that and closes `connection`."""
+        name, generation = registration.node, registration.marks.spec_generation
+        is_unknown_agent = name.startswith(f"{NodeKind.AGENT}-") and name not in self._membership.members
+        if not is_unknown_agent or name in self._unknown_agents or generation <= self.get_newest_spec().generation:
+            return False
+        self._unknown_agents[name] = generation, connection
+        self._agent_registered.notify()
+        return True
+
+    async def run(self) -> None:
+        while True:
+            await self._agent_registered.wait()
+            for name, (generation, connection) in list(self._unknown_agents.items()):
+                if generation > self.get_newest_spec().generation:
+                    await self._fetch_spec(connection)
+                del self._unknown_agents[name]
+                connection.close(f"node={name} is not in the spec")
+
+    async def fetch_newest_spec(self, seen_generation: int) -> bool:
+        """Ask all agents. Return False if `seen_generation` is missing, and one that did not answer may have it.
+
+        A generation that was lost within moments of its commit has reached no agent, so a minority that is down does
+        not hold up the recovery.
+        """
+        agents = self._membership.list_members(NodeKind.AGENT)
+        reachable = sorted(
+            (agent for agent in agents if agent.is_reachable), key=lambda agent: -agent.marks.spec_generation
+        )
+        connections = [agent.connection for agent in reachable if agent.connection]
+        answers: list[bool] = []
+        for batch in (connections[:FIRST_SOURCE_COUNT], connections[FIRST_SOURCE_COUNT:]):
+            answers += await asyncio.gather(*map(self._fetch_spec, batch))
+        if self.get_newest_spec().generation >= seen_generation:
+            return True
+        return all(answers) and not self._unknown_agents and 2 * len(answers) > len(agents)
+
+    async def _fetch_spec(self, connection: Connection) -> bool:
+        """Return whether the agent has answered."""
+        try:
+            reply = await connection.call(GetCachedSpec(self.get_newest_spec().generation), QUERY_TIMEOUT_S)
+        except UnreachableError:
+            return False
+        except RefusedError:
+            # An agent of release 0.3.0 or earlier does not handle the request.
+            return True
+        if reply.data and (spec := unpack_spec(reply.data)).generation > self.get_newest_spec().generation:
+            logger.info("an agent has provided generation=%d of the spec", spec.generation)
+            self._fetched_spec = spec
+            self._on_newer_spec(spec)
+        return True
