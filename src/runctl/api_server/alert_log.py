@@ -103,8 +103,10 @@ async def _commit_once(
 ) -> bool:
     """Commit once for `request_id`, however many API servers receive it. Return False if etcd did not confirm that."""
     request = CommandRequest(request_id=hashlib.sha256(f"{kind} {principal.name} {request_id}".encode()).hexdigest())
+    # The server writes this record, so a later revocation of the source's token must not prevent it.
+    actor = Principal(name=principal.name, role=principal.role)
     try:
-        await commit_command(context, principal, kind, request, ResponseModel, decide)
+        await commit_command(context, actor, kind, request, ResponseModel, decide)
     except ApiError:
         return False
     return True

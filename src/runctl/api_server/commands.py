@@ -1,22 +1,42 @@
-"""Commands that apply at most once: the change, its event and its stored response are one transaction."""
+"""Commands that apply at most once: the change, its event and its stored response are one transaction.
+
+A refusal is stored under the request ID like a success. Otherwise a delayed attempt of the same request could be
+applied after its client has been told that nothing changed. So a route makes every check that depends on the cluster's
+state inside `commit_command`, and takes every later step inside `complete_command`.
+"""
 
 import asyncio
+import base64
 import hashlib
 import random
 import time
+import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
-from runctl.api.errors import ApiError, BadInputError, CommandRefusedError, OutcomeUnknownError, UnavailableError
+from msgspec.structs import replace
+
+from runctl.api.errors import (
+    ERRORS_BY_KIND,
+    ApiError,
+    BadInputError,
+    CommandRefusedError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.context import ApiContext
+from runctl.api_server.error_translation import translate_exception
+from runctl.api_server.token_registry import TokenRegistry
+from runctl.config.errors import ConfigError
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS, CommandRecord
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.events import Event
 from runctl.model.identifiers import RunNumber
+from runctl.transport.errors import TransportError
 
 ResponseT = TypeVar("ResponseT", bound=ResponseModel)
 
@@ -26,6 +46,12 @@ _BACKOFF_STEP_S = 0.005
 SLOW_COMMAND_TIMEOUT_S = 30.0
 # Stored as the result of an abandoned request, so that no delayed attempt of it can commit.
 _ABANDONED_RECORD = CommandRecord(fingerprint="abandoned", response="")
+# The names of all files of a large release could otherwise exceed the limit of a transaction.
+_MAX_UNCOMPRESSED_LENGTH = 2**16
+
+
+class CommandFailedError(CommandRefusedError):
+    """A committed command has ended without its effect. `complete_command` stores this as its result."""
 
 
 @dataclass(frozen=True)
@@ -46,11 +72,16 @@ async def commit_command(
     request: CommandRequest,
     response_type: type[ResponseT],
     decide: Callable[[], Awaitable[Decision[ResponseT]]],
+    *,
+    path_parameters: Sequence[str] = (),
 ) -> ResponseT:
-    """Commit what `decide` returns, and call it again whenever a compare fails. `kind` is the event's kind."""
+    """Commit what `decide` returns or the refusal that it raises, and call it again whenever a compare fails.
+
+    `decide` must change nothing. `kind` is the event's kind.
+    """
     key_part = _digest_request_id(request.request_id)
-    key = COMMANDS.build_key(key_part)
-    fingerprint = hashlib.sha256(f"{kind} {principal.name} {request.model_dump_json()}".encode()).hexdigest()
+    command_text = " ".join([kind, principal.name, request.model_dump_json(), *path_parameters])
+    fingerprint = hashlib.sha256(command_text.encode()).hexdigest()
 
     async def read_first_response() -> ResponseT | None:
         record, _ = await context.read_record(COMMANDS, key_part)
@@ -58,52 +89,122 @@ async def commit_command(
             raise CommandRefusedError(f"request ID {request.request_id!r} was abandoned; use a new ID")
         if record and record.fingerprint != fingerprint:
             raise BadInputError(f"request ID {request.request_id!r} was used for a different command; use a new ID")
-        return response_type.model_validate_json(record.response) if record else None
+        return _decode_result(record, record.response, response_type) if record else None
 
     for attempt_index in range(MAX_ATTEMPT_COUNT):
         try:
+            token_compares = await context.get_service(TokenRegistry).confirm_principal(principal)
             if response := await read_first_response():
                 return response
             try:
-                decision = await decide()
+                record, change = await _decide_result(principal, kind, fingerprint, decide)
             except ApiError:
-                # An earlier attempt of this request may have been applied after the first read.
+                # Another attempt of this request may have been committed after the first read.
                 if response := await read_first_response():
                     return response
                 raise
         except StoreUnavailableError as error:
-            raise UnavailableError(describe_store_outage(error)) from error
-        now = time.time()
-        record = CommandRecord(fingerprint, decision.response.model_dump_json())
-        puts = {**decision.puts, **_build_result_puts(key_part, kind, record)}
-        if decision.event_message is not None:
-            event = Event(
-                time=now,
-                kind=kind,
-                actor=principal.name,
-                message=decision.event_message,
-                run_number=decision.event_run_number,
-            )
-            puts[build_event_key(event)] = EVENTS.encode(event)
-        transaction = Transaction({**decision.compares, key: ABSENT_REVISION}, puts, decision.deletes)
-        outcome = (await context.mirror.commit(transaction)).outcome
+            raise translate_exception(error, is_command=False) from error
+        compares = {**change.compares, **token_compares, COMMANDS.build_key(key_part): ABSENT_REVISION}
+        puts = {**change.puts, **_build_result_puts(key_part, kind, record)}
+        outcome = (await context.mirror.commit(Transaction(compares, puts, change.deletes))).outcome
         if outcome is Outcome.APPLIED:
-            return decision.response
+            return _decode_result(record, record.response, response_type)
         if outcome is Outcome.UNKNOWN:
             raise OutcomeUnknownError("etcd did not confirm the transaction")
         await asyncio.sleep(random.uniform(0, attempt_index * _BACKOFF_STEP_S))
     raise UnavailableError(f"concurrent commands changed the same record {MAX_ATTEMPT_COUNT} times; try again")
 
 
-async def abandon_command(context: ApiContext, request_id: str) -> bool:
+async def complete_command(
+    context: ApiContext,
+    request: CommandRequest,
+    response_type: type[ResponseT],
+    complete: Callable[[], Awaitable[ResponseT]],
+    is_final: Callable[[ResponseT], bool] = lambda _: True,
+) -> ResponseT:
+    """Take the steps that follow `commit_command`, and store the first final reply for every repeat of `request`.
+
+    Each attempt calls `complete` until a reply is stored, so it must be idempotent. The command is committed, and
+    another attempt may be completing it, so any error but CommandFailedError leaves the outcome unknown.
+    """
+    key_part = _digest_request_id(request.request_id)
+    key = COMMANDS.build_key(key_part)
+    record, revision = await context.read_record(COMMANDS, key_part)
+    cause = "the command is recorded, but etcd did not confirm its result"
+    if record and not (record.final_response or record.error_kind):
+        result = None
+        try:
+            response = await complete()
+            if not is_final(response):
+                return response
+            result = replace(record, final_response=_encode_response(response))
+        except CommandFailedError as error:
+            result = replace(record, error_kind=error.kind, error_message=str(error))
+        except Exception as error:
+            cause = str(translate_exception(error, is_command=True))
+        if result:
+            transaction = Transaction({key: revision}, {key: COMMANDS.encode(result)})
+            if (await context.store.commit(transaction)).outcome is Outcome.APPLIED:
+                return _decode_result(result, result.final_response, response_type)
+        record, _ = await context.read_record(COMMANDS, key_part)
+    if not record or not (record.final_response or record.error_kind):
+        raise OutcomeUnknownError(cause)
+    return _decode_result(record, record.final_response, response_type)
+
+
+async def abandon_command(context: ApiContext, principal: Principal, request_id: str) -> bool:
     """Make every later attempt with `request_id` fail. Return False if the request has a result already."""
     key_part = _digest_request_id(request_id)
+    compares = await context.get_service(TokenRegistry).confirm_principal(principal)
     puts = _build_result_puts(key_part, "abandoned", _ABANDONED_RECORD)
-    await context.store.commit(Transaction({COMMANDS.build_key(key_part): ABSENT_REVISION}, puts))
+    await context.store.commit(Transaction({**compares, COMMANDS.build_key(key_part): ABSENT_REVISION}, puts))
     record, _ = await context.read_record(COMMANDS, key_part)
     if record is None:
         raise OutcomeUnknownError("etcd did not confirm the transaction")
     return record == _ABANDONED_RECORD
+
+
+def build_command_key(request: CommandRequest) -> str:
+    """Return the key at which a controller sees whether the command has finished already."""
+    return COMMANDS.build_key(_digest_request_id(request.request_id))
+
+
+async def _decide_result(
+    principal: Principal, kind: str, fingerprint: str, decide: Callable[[], Awaitable[Decision[ResponseT]]]
+) -> tuple[CommandRecord, Transaction]:
+    try:
+        decision = await decide()
+    except (ApiError, ConfigError, TransportError) as exception:
+        error = translate_exception(exception, is_command=False)
+        if error.status_code >= 500:
+            raise error from None
+        message = str(error).encode(errors="backslashreplace").decode()
+        return CommandRecord(fingerprint, "", error_kind=error.kind, error_message=message), Transaction({})
+    puts = dict(decision.puts)
+    if decision.event_message is not None:
+        event = Event(
+            time=time.time(),
+            kind=kind,
+            actor=principal.name,
+            message=decision.event_message,
+            run_number=decision.event_run_number,
+        )
+        puts[build_event_key(event)] = EVENTS.encode(event)
+    record = CommandRecord(fingerprint, _encode_response(decision.response))
+    return record, Transaction(decision.compares, puts, decision.deletes)
+
+
+def _encode_response(response: ResponseModel) -> str:
+    text = response.model_dump_json()
+    return text if len(text) <= _MAX_UNCOMPRESSED_LENGTH else base64.b64encode(zlib.compress(text.encode())).decode()
+
+
+def _decode_result(record: CommandRecord, text: str, response_type: type[ResponseT]) -> ResponseT:
+    """Raise the error of `record`, or else return its response `text`."""
+    if record.error_kind:
+        raise ERRORS_BY_KIND[record.error_kind](record.error_message)
+    return response_type.model_validate_json(text if text.startswith("{") else zlib.decompress(base64.b64decode(text)))
 
 
 def _digest_request_id(request_id: str) -> str:
@@ -113,7 +214,3 @@ def _digest_request_id(request_id: str) -> str:
 def _build_result_puts(key_part: str, kind: str, record: CommandRecord) -> dict[str, bytes]:
     index_key = COMMAND_INDEX.build_key(int(time.time() * 1e6), key_part)
     return {COMMANDS.build_key(key_part): COMMANDS.encode(record), index_key: COMMAND_INDEX.encode(kind)}
-
-
-def describe_store_outage(error: StoreUnavailableError) -> str:
-    return f"etcd is unavailable ({error}); `runctl status` shows which servers are down"

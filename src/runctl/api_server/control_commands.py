@@ -1,10 +1,6 @@
-"""Commands that change the control record.
+"""Commands that change the control record."""
 
-A refusal is stored under the request ID like a success. Otherwise a delayed attempt of the same request could be
-applied after its client has been told that nothing changed.
-"""
-
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, UnavailableError
@@ -54,19 +50,18 @@ async def commit_control_command(
     response_type: type[ResponseT],
     apply_command: Callable[[ControlChange, Sequence[Condition]], ResponseT],
     *,
-    partitions: Sequence[str] = (),
+    resolve_target: Callable[[], Awaitable[Sequence[str]]] | None = None,
     needs_health: bool = False,
 ) -> ResponseT:
-    """Apply a command once. It needs the control locks of `partitions`, and gets conditions if `needs_health`.
+    """Apply a command once. It gets conditions if `needs_health`.
 
+    `resolve_target` checks the names in the request, and returns the partitions whose control locks the command needs.
     A command that opens a window returns only when the writers have confirmed it, and so does each of its retries.
     """
 
     async def decide_change() -> Decision[StoredResult]:
-        try:
-            lock_compares = await check_control_lock(context, principal, partitions)
-        except CommandRefusedError as error:
-            return Decision(StoredResult(refusal=str(error)))
+        partitions = await resolve_target() if resolve_target else ()
+        lock_compares = await check_control_lock(context, principal, partitions)
         control, revision = await read_control_for_change(context, kind not in DUMP_INDEPENDENT_KINDS)
         # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
         conditions = await _fetch_conditions(context, control or ControlRecord()) if needs_health else []

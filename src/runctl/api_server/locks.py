@@ -9,8 +9,8 @@ from datetime import UTC, datetime
 
 from runctl.api.errors import CommandRefusedError, UnavailableError
 from runctl.api.schemas.tokens import Principal
-from runctl.api_server.commands import describe_store_outage
 from runctl.api_server.context import ApiContext
+from runctl.api_server.error_translation import describe_store_outage
 from runctl.etcd.shift_tables import LOCKS, LockRecord
 from runctl.etcd.store import StoreUnavailableError
 

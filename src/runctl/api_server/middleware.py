@@ -1,6 +1,5 @@
 """What every request passes: authentication, the body size limit, and the translation of exceptions."""
 
-import logging
 from collections.abc import Collection
 
 from starlette.datastructures import Headers
@@ -11,13 +10,9 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from runctl.api import errors
 from runctl.api.schemas.base import API_PREFIX
 from runctl.api.schemas.store import MAX_RESTORED_BYTES
-from runctl.api_server.commands import describe_store_outage
+from runctl.api_server.error_translation import translate_exception
 from runctl.api_server.token_registry import TokenRegistry
-from runctl.config.errors import MAX_CONFIG_BYTES, ConfigError
-from runctl.etcd.store import StoreUnavailableError
-from runctl.transport.errors import RefusedError, TransportError
-
-logger = logging.getLogger(__name__)
+from runctl.config.errors import MAX_CONFIG_BYTES
 
 MAX_BODY_BYTES = 2**20
 # JSON escaping at most doubles an ordinary file.
@@ -69,25 +64,6 @@ class RequestGuard:
             if has_responded:
                 raise
             await build_error_response(translate_exception(error, scope["method"] != "GET"))(scope, receive, send)
-
-
-def translate_exception(error: Exception, is_command: bool) -> errors.ApiError:
-    """A command that fails at an unknown step may have changed something, so only its route may say that it did not."""
-    match error:
-        case errors.ApiError():
-            return error
-        case ExceptionGroup():
-            return translate_exception(error.exceptions[0], is_command)
-        case ConfigError():
-            return errors.BadInputError(str(error))
-        case RefusedError():
-            return errors.ERRORS_BY_KIND.get(error.code, errors.CommandRefusedError)(error.reason)
-        case StoreUnavailableError() | TransportError():
-            message = describe_store_outage(error) if isinstance(error, StoreUnavailableError) else str(error)
-            return errors.OutcomeUnknownError(message) if is_command else errors.UnavailableError(message)
-        case _:
-            logger.error("unhandled exception in a route", exc_info=error)
-            return errors.InternalError(f"the API server raised {type(error).__name__}: {error}; see its log")
 
 
 def build_error_response(error: errors.ApiError) -> JSONResponse:

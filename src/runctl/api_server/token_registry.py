@@ -3,6 +3,8 @@
 Alerts are never refused, so authentication cannot need etcd. Each API server keeps the token table on its disk. A
 server that was down when a token was created has no record of it, so a token also carries its name and role under a
 signature. The signature alone is trusted only while etcd is unavailable.
+
+That table can lack a revocation just after the server has returned, so a command confirms its token in etcd.
 """
 
 import asyncio
@@ -13,6 +15,7 @@ import time
 from pathlib import Path
 
 import msgspec
+from pydantic import Field
 
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import Principal, ReplicaPrincipal, Role
@@ -42,12 +45,27 @@ class _CacheFile(msgspec.Struct):
     tokens: dict[str, TokenRecord]
 
 
+class TokenPrincipal(Principal):
+    """The holder of a token. The digest identifies it, because a revoked token's name can be used again."""
+
+    digest: str = Field(exclude=True)
+
+
 def read_cached_tokens(path: Path) -> dict[str, TokenRecord]:
     return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path).tokens
 
 
 def _compute_signature(key: bytes, claims: str) -> str:
     return hmac.new(key, f"runctl API token {claims}".encode(), "sha256").hexdigest()
+
+
+def _check_not_revoked(record: TokenRecord | None) -> None:
+    if record and record.revoked_by:
+        raise UnauthenticatedError(f"token {record.name!r} was revoked; ask an expert for a new one")
+
+
+def _build_stale_epoch_error(replica: str, epoch: int) -> UnauthenticatedError:
+    return UnauthenticatedError(f"epoch={epoch} of process {replica} is stale: the replica was replaced or removed")
 
 
 class TokenRegistry:
@@ -97,12 +115,25 @@ class TokenRegistry:
             return ReplicaPrincipal(
                 name=f"process/{claims.name}", role=Role(claims.role), replica=claims.name, epoch=claims.epoch
             )
-        record = self._records.get(compute_token_digest(token)) or await self._look_up_token(token)
+        digest = compute_token_digest(token)
+        record = self._records.get(digest) or await self._look_up_token(token)
         if record is None:
             raise UnauthenticatedError("the token is not valid for this cluster; check the client configuration")
-        if record.revoked_by:
-            raise UnauthenticatedError(f"token {record.name!r} was revoked; ask an expert for a new one")
-        return Principal(name=record.name, role=Role(record.role))
+        _check_not_revoked(record)
+        return TokenPrincipal(name=record.name, role=Role(record.role), digest=digest)
+
+    async def confirm_principal(self, principal: Principal) -> dict[str, int]:
+        """Raise UnauthenticatedError if etcd has the token's revocation. Return compares that keep the answer true."""
+        if isinstance(principal, ReplicaPrincipal):
+            replica, revision = await self._context.read_record(REPLICAS, principal.replica)
+            if replica is None or replica.epoch > principal.epoch:
+                raise _build_stale_epoch_error(principal.replica, principal.epoch)
+            return {REPLICAS.build_key(principal.replica): revision}
+        if isinstance(principal, TokenPrincipal):
+            stored, revision = await self._context.read_record(TOKENS)
+            _check_not_revoked(self.merge_records(stored).get(principal.digest))
+            return {TOKENS.build_key(): revision}
+        return {}
 
     async def _check_replica_epoch(self, claims: ReplicaClaims) -> None:
         """Without etcd, only an epoch that this server already knows to be stale is refused."""
@@ -116,9 +147,7 @@ class TokenRegistry:
                 min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
                 self._min_replica_epochs[claims.name] = min_epoch
         if claims.epoch < min_epoch:
-            raise UnauthenticatedError(
-                f"epoch={claims.epoch} of process {claims.name} is stale: the replica was replaced or removed"
-            )
+            raise _build_stale_epoch_error(claims.name, claims.epoch)
 
     async def _look_up_token(self, token: str) -> TokenRecord | None:
         signature, _, claims = token.partition(".")

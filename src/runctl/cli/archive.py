@@ -7,7 +7,7 @@ import typer
 
 from runctl.api.errors import BadInputError, CommandRefusedError
 from runctl.cli.data import DumpOption, RunOption
-from runctl.cli.options import SearchOption, create_client
+from runctl.cli.options import RequestIdOption, SearchOption, create_client
 from runctl.cli.output import print_result, print_table
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.formatting import format_bytes, format_count
@@ -72,10 +72,11 @@ def mark_files_copied(
     names: NamesArgument = None,
     run: RunsOption = None,
     dump: DumpsOption = None,
+    request_id: RequestIdOption = None,
 ) -> None:
     """Record that archive files have been copied off site."""
     result = create_client().mark_files_copied(
-        location, names=names or (), run_numbers=run or (), dump_numbers=dump or ()
+        location, names=names or (), run_numbers=run or (), dump_numbers=dump or (), request_id=request_id
     )
     print_result(result, "\n".join([*result.marked, f"Marked {format_count(len(result.marked), 'file')} as copied."]))
 
@@ -87,10 +88,17 @@ def release_files(
     dump: DumpsOption = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would be released.")] = False,
     force: Annotated[bool, typer.Option("--force", help="Release a real dump without a recorded copy.")] = False,
+    request_id: RequestIdOption = None,
 ) -> None:
     """Permanently delete archive files that have been copied off site or are only tests."""
     result = create_client().release_files(
-        reason, names=names or (), run_numbers=run or (), dump_numbers=dump or (), dry_run=dry_run, force=force
+        reason,
+        names=names or (),
+        run_numbers=run or (),
+        dump_numbers=dump or (),
+        dry_run=dry_run,
+        force=force,
+        request_id=request_id,
     )
     kept_lines = [f"Kept {name}: {cause}." for name, cause in result.kept.items()]
     if kept_lines and not result.released:

@@ -15,7 +15,14 @@ from typing import Annotated, Any
 import typer
 
 from runctl import __version__
-from runctl.api.errors import ApiError, BadInputError, OutcomeUnknownError, UnavailableError, describe_validation_errors
+from runctl.api.errors import (
+    ApiError,
+    BadInputError,
+    OutcomeUnknownError,
+    UnauthenticatedError,
+    UnavailableError,
+    describe_validation_errors,
+)
 from runctl.cli.options import GLOBAL_OPTIONS
 from runctl.cli.output import print_notice
 from runctl.cli.registry import COMMANDS, GROUP_HELP
@@ -148,7 +155,7 @@ def _load_command(name: str) -> Callable[..., None]:
         _store_global_options(*(values.pop(parameter_name) for parameter_name in global_parameters))
         try:
             function(**values)
-        except UnavailableError as error:
+        except (UnavailableError, UnauthenticatedError) as error:
             if not (request_id := values.get("request_id")):
                 raise
             raise OutcomeUnknownError(

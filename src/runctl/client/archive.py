@@ -12,7 +12,7 @@ from runctl.api.schemas.archive import (
     ReleaseRequest,
     ReleaseResult,
 )
-from runctl.client.base import ClientBase
+from runctl.client.base import ClientBase, build_command
 from runctl.client.data import ProgressCallback
 from runctl.client.download import Download
 
@@ -58,9 +58,17 @@ class ArchiveMethods(ClientBase):
         names: Iterable[str] = (),
         run_numbers: Iterable[int] = (),
         dump_numbers: Iterable[int] = (),
+        request_id: str | None = None,
     ) -> MarkCopiedResult:
-        body = MarkCopiedRequest(names=list(names), runs=list(run_numbers), dumps=list(dump_numbers), location=location)
-        return self.post("/files/mark-copied", MarkCopiedResult, body, is_idempotent=True)
+        body = build_command(
+            MarkCopiedRequest,
+            request_id,
+            names=list(names),
+            runs=list(run_numbers),
+            dumps=list(dump_numbers),
+            location=location,
+        )
+        return self.post("/files/mark-copied", MarkCopiedResult, body)
 
     def release_files(
         self,
@@ -71,9 +79,12 @@ class ArchiveMethods(ClientBase):
         dump_numbers: Iterable[int] = (),
         dry_run: bool = False,
         force: bool = False,
+        request_id: str | None = None,
     ) -> ReleaseResult:
         """Without `force`, it is refused if a file of a real dump has no recorded off-site copy."""
-        body = ReleaseRequest(
+        body = build_command(
+            ReleaseRequest,
+            request_id,
             names=list(names),
             runs=list(run_numbers),
             dumps=list(dump_numbers),
@@ -81,4 +92,4 @@ class ArchiveMethods(ClientBase):
             dry_run=dry_run,
             force=force,
         )
-        return self.post("/files/release", ReleaseResult, body, is_idempotent=True)
+        return self.post("/files/release", ReleaseResult, body)

@@ -21,7 +21,9 @@ from runctl.api.errors import (
     ERRORS_BY_KIND,
     ApiError,
     BadInputError,
+    CommandRefusedError,
     InternalError,
+    NotFoundError,
     OutcomeUnknownError,
     UnauthenticatedError,
     UnavailableError,
@@ -44,6 +46,10 @@ INITIAL_PROBE_TIMEOUT_S = 0.5
 MAX_PROBE_TIMEOUT_S = 4.0
 _PROBE_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.2
+# Any other refusal follows from the request alone, so every attempt gets it.
+_STATE_DEPENDENT_ERRORS = (UnauthenticatedError, CommandRefusedError, NotFoundError)
+# Those of them that a server does not store under the request ID.
+_UNRECORDED_ERRORS = (UnauthenticatedError,)
 
 
 def build_command(request_type: type[CommandT], request_id: str | None, **fields: Any) -> CommandT:
@@ -100,7 +106,7 @@ class ClientBase:
     def get_bytes(
         self, path: str, parameters: QueryParameters | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> bytes:
-        return self._send_with_failover("GET", build_target(path, parameters or {}), None, timeout_s, True)
+        return self._send_with_failover("GET", build_target(path, parameters or {}), None, timeout_s)
 
     def post(
         self,
@@ -114,8 +120,11 @@ class ClientBase:
         """Send a command. After an unknown outcome it is resent only if it is a CommandRequest or `is_idempotent`."""
         can_resend = is_idempotent or isinstance(body, CommandRequest)
         request_content = body if isinstance(body, bytes) else body.model_dump_json().encode()
+        inconclusive_errors = _UNRECORDED_ERRORS if isinstance(body, CommandRequest) else _STATE_DEPENDENT_ERRORS
         try:
-            content = self._send_with_failover("POST", path, request_content, timeout_s, can_resend)
+            content = self._send_with_failover(
+                "POST", path, request_content, timeout_s, can_resend, inconclusive_errors
+            )
         except OutcomeUnknownError as error:
             if isinstance(body, CommandRequest):
                 remedy = f"Repeat the command with --request-id {body.request_id}"
@@ -125,8 +134,15 @@ class ClientBase:
         return _decode_response(content, response_type)
 
     def _send_with_failover(
-        self, method: str, target: str, content: bytes | None, timeout_s: float, can_resend: bool
+        self,
+        method: str,
+        target: str,
+        content: bytes | None,
+        timeout_s: float,
+        can_resend: bool = True,
+        inconclusive_errors: tuple[type[ApiError], ...] = (),
     ) -> bytes:
+        """`inconclusive_errors` are the refusals of a retry that say nothing about an earlier attempt."""
         failures: dict[str, str] = {}
         may_have_applied = False
         partial_content = b""
@@ -148,9 +164,8 @@ class ClientBase:
                     if response.is_success:
                         return response.content
                     api_error = decode_error(response)
-                    if may_have_applied and isinstance(api_error, UnauthenticatedError):
-                        # The server did not look up the request ID, so the earlier attempt's outcome is still unknown.
-                        raise OutcomeUnknownError(f"its retry was not authenticated: {api_error}")
+                    if may_have_applied and isinstance(api_error, inconclusive_errors):
+                        raise OutcomeUnknownError(f"an attempt got no result, and its retry was refused: {api_error}")
                     if response.is_client_error:
                         raise api_error
                     failures[endpoint] = str(api_error)

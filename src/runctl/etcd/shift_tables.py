@@ -9,10 +9,16 @@ from runctl.model.alarms import Alarm
 from runctl.model.ticks import Tick
 
 
-class CommandRecord(Struct, frozen=True):
+class CommandRecord(Struct, frozen=True, omit_defaults=True):
     # A digest of the caller and the request, which exposes a request ID that is reused for another command.
     fingerprint: str
+    # What the command's transaction decided.
     response: str
+    # The reply of a command that continues after its transaction, once it has finished.
+    final_response: str = ""
+    # The API error of a command that was refused or has failed.
+    error_kind: str = ""
+    error_message: str = ""
 
 
 class TokenRecord(Struct, frozen=True, kw_only=True):

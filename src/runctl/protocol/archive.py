@@ -160,6 +160,14 @@ class GetArchiveFiles(Request[FileLocationList]):
     after_name: str = ""
 
 
+class FilePlan(Struct):
+    """The files that a committed command has selected. They replace the request's `selection`."""
+
+    # The request is refused once the command at this etcd key has finished.
+    command_key: str
+    names: list[str]
+
+
 class ReleasedFiles(Message):
     released: list[ArchiveFile]
     # Files that were kept, each with the reason.
@@ -173,6 +181,7 @@ class ReleaseArchiveFiles(Request[ReleasedFiles]):
     is_dry_run: bool = False
     # Also release the files of real dumps that have no recorded off-site copy.
     is_forced: bool = False
+    plan: FilePlan | None = None
 
 
 class MarkedFiles(Message):
@@ -182,6 +191,8 @@ class MarkedFiles(Message):
 class MarkFilesCopied(Request[MarkedFiles]):
     selection: FileSelection
     copy: OffsiteCopy
+    is_dry_run: bool = False
+    plan: FilePlan | None = None
 
 
 class FileKey(NamedTuple):

@@ -164,7 +164,11 @@ class MoveSlots(Request[SlotMoveList]):
     excluded_servers: list[str] = []
     # The leases at the request's first attempt. A slot that has a later epoch is not moved again.
     origins: list[SlotOrigin] = []
+    # Only check that the slots can move.
+    is_dry_run: bool = False
 
 
 class RebalanceSlots(Request[SlotMoveList]):
     operator: str
+    # The request is refused once the command at this etcd key has finished.
+    command_key: str | None = None

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from runctl import __version__
 from runctl.model.control import (
     DeferredAction,
+    PartitionRecord,
     PartitionState,
     ProcessTarget,
     QueuedRun,
@@ -89,6 +90,19 @@ def finish_configuring(change: ControlChange, name: str, failures: Sequence[str]
         change.add_event("configure_failed", f"partition {name} returned to initial: {cause}")
     else:
         change.update_partition(name, state=PartitionState.CONFIGURED, configure_failure="")
+
+
+def find_configure_failure(partition: PartitionRecord, sequence: int) -> str | None:
+    """Return why the ended configure with `sequence` failed, "" for success, or None if later commands hide that."""
+    if partition.finished_sequence < sequence:
+        return "another command replaced this one before the processes were ready"
+    if partition.sequence == sequence:
+        return ""
+    if partition.sequence > sequence + 1:
+        return None
+    if partition.state is PartitionState.INITIAL:
+        return partition.configure_failure or None
+    return "" if partition.run_number or partition.finished_sequence == sequence else None
 
 
 def scrap_partition(change: ControlChange, name: str) -> None:

@@ -35,6 +35,6 @@ def test_late_retry_does_not_undo_a_newer_move(cluster):
     with pytest.raises(CommandRefusedError, match="no capacity"):
         client.move_slots([20], "surface-s1", request_id="late")
     (move,) = client.move_slots([20]).moves
-    with pytest.raises(CommandRefusedError, match="use a new request ID"):
+    with pytest.raises(CommandRefusedError, match="no capacity"):
         client.move_slots([20], "surface-s1", request_id="late")
     assert client.describe_slot(20).epoch == move.epoch

@@ -2,6 +2,9 @@
 
 import sys
 
+import pytest
+
+from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.data import DataSelection
 from runctl.model.identifiers import NodeKind
 from runctl.sim.processes import is_process_alive
@@ -68,6 +71,11 @@ def test_move_drain_and_rolling_restart_cover_both_cells(start_cluster):
     client = cluster.client
     initial_slots = start_capturing(cluster)
     first, last = initial_slots[0], initial_slots[-1]
+    cells = cluster.spec.cells_by_server
+    target = next(slot.server for slot in initial_slots if slot.server != first.server and cells[slot.server] == 0)
+    with pytest.raises(CommandRefusedError, match="can move only within cell 1"):
+        client.move_slots([first.slot, last.slot], target)
+    assert not list_moved_slots(cluster, initial_slots)
     assert [move.slot for move in client.move_slots([first.slot, last.slot]).moves] == [first.slot, last.slot]
     assert list_moved_slots(cluster, initial_slots) == {first.slot, last.slot}
 

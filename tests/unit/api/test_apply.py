@@ -11,6 +11,7 @@ from runctl.model.identifiers import Stream
 from runctl.model.leases import LogState, SlotRecord
 from runctl.protocol.maintenance import DrainState, DrainStatus, GetDrainStatus
 from tests.support.api_server import CONFIG_TEXT
+from tests.support.command_results import get_state_entries
 
 
 def get_server(config, index):
@@ -71,11 +72,11 @@ def test_concurrent_applies_get_distinct_generations(api):
     ],
 )
 def test_unsafe_change_is_refused(api, edit_config, expected_cause):
-    revision = api.store.revision
+    entries = get_state_entries(api.store)
     for dry_run in (True, False):
         with pytest.raises(CommandRefusedError, match=expected_cause):
             api.apply_edit(edit_config, dry_run=dry_run)
-    assert api.store.revision == revision
+    assert get_state_entries(api.store) == entries
 
 
 def test_removed_slot_returns_only_with_its_old_streams(api):

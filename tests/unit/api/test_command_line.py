@@ -5,6 +5,7 @@ import pytest
 from runctl.cli.main import main
 from runctl.cli.registry import COMMANDS
 from tests.support.api_server import CONFIG_TEXT
+from tests.support.command_results import get_state_entries
 
 
 @pytest.mark.parametrize(
@@ -44,11 +45,11 @@ def test_global_options_are_accepted_at_any_position(api, run_command, monkeypat
     ],
 )
 def test_surplus_misspelt_or_empty_target_fails_with_a_hint(api, run_command, arguments, expected_hint):
-    revision = api.store.revision
+    entries = get_state_entries(api.store)
     result = run_command(*arguments)
     assert (result.exit_code, result.stdout) == (2, "")
     assert expected_hint in result.stderr
-    assert api.store.revision == revision
+    assert get_state_entries(api.store) == entries
 
 
 @pytest.mark.parametrize(

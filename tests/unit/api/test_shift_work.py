@@ -13,6 +13,7 @@ from runctl.etcd.store import Transaction
 from runctl.model.events import Event
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.protocol.queries import MoveSlots, SlotMove, SlotMoveList
+from tests.support.command_results import get_state_entries
 from tests.unit.api.test_run_commands import store_configured_partition
 
 
@@ -41,10 +42,10 @@ def test_lock_refuses_other_operators_until_a_logged_takeover(api):
 
 def test_lock_refuses_a_loss_declaration_of_another_operator(api):
     api.create_user("day-shift", Role.OPERATOR).acquire_lock()
-    revision = api.store.revision
+    entries = get_state_entries(api.store)
     with pytest.raises(CommandRefusedError, match="day-shift has held"):
         api.client.declare_lost("s2")
-    assert api.store.revision == revision
+    assert get_state_entries(api.store) == entries
 
 
 def test_only_the_holder_of_the_lock_cancels_a_rolling_restart(api):

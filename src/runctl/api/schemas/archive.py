@@ -4,7 +4,7 @@ from datetime import datetime
 
 from pydantic import Field
 
-from runctl.api.schemas.base import JsonTick, NonBlankText, RequestModel, ResponseModel
+from runctl.api.schemas.base import CommandRequest, JsonTick, NonBlankText, ResponseModel
 from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, RecordNumber
 from runctl.model.identifiers import Stream
 
@@ -37,7 +37,7 @@ class FileInfo(ResponseModel):
     offsite_copy: OffsiteCopyInfo | None = None
 
 
-class FilesRequest(RequestModel):
+class FilesRequest(CommandRequest):
     """Selects the named files, and all files of the runs and dumps."""
 
     names: list[str] = Field([], max_length=MAX_RELEASE_TARGETS)

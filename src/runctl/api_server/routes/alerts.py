@@ -142,15 +142,20 @@ async def send_notice(
 @router.post("/alerts/mute")
 async def mute_source(context: Context, principal: Expert, request: MuteRequest) -> MutedSources:
     """Ignore the future alerts of one token. A dump in progress goes on."""
-    tokens = context.get_service(TokenRegistry).merge_records((await context.read_record(TOKENS))[0])
-    if request.source not in (names := {token.name for token in tokens.values()}):
-        raise NotFoundError.from_name("alert source", request.source, names)
+
+    async def resolve_source() -> list[str]:
+        tokens = context.get_service(TokenRegistry).merge_records((await context.read_record(TOKENS))[0])
+        if request.source not in (names := {token.name for token in tokens.values()}):
+            raise NotFoundError.from_name("alert source", request.source, names)
+        return []
 
     def apply_mute(change: ControlChange, _: Sequence[Condition]) -> MutedSources:
         dumps.mute_source(change, request.source, request.reason)
         return MutedSources.model_validate(change.control)
 
-    return await commit_control_command(context, principal, "mute", request, MutedSources, apply_mute)
+    return await commit_control_command(
+        context, principal, "mute", request, MutedSources, apply_mute, resolve_target=resolve_source
+    )
 
 
 @router.post("/alerts/unmute")

@@ -12,10 +12,11 @@ from msgspec.structs import replace
 from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError, UnavailableError
 from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion, RollbackRequest
 from runctl.api.schemas.tokens import Principal
-from runctl.api_server.auth import Expert, Operator, Viewer
-from runctl.api_server.commands import Decision, commit_command, describe_store_outage
+from runctl.api_server.auth import ConfirmedOperator, Expert, Viewer
+from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
+from runctl.api_server.error_translation import describe_store_outage
 from runctl.api_server.locks import check_control_lock
 from runctl.capacity.sizing import count_excess_slots
 from runctl.config import ConfigError, load_config
@@ -44,7 +45,7 @@ router = APIRouter()
 
 
 @router.get("/config")
-async def get_config(context: Context, _: Operator, generation: int | None = None) -> ConfigText:
+async def get_config(context: Context, _: ConfirmedOperator, generation: int | None = None) -> ConfigText:
     """Return an applied file. Viewers may not read it, because process environments can hold secrets."""
     if generation is None:
         entries = (await context.store.get_range(CONFIGS.prefix, CONFIGS.prefix_end, limit=1, descending=True)).entries

@@ -12,6 +12,7 @@ from runctl.api.schemas.dumps import (
 )
 from runctl.api.schemas.runs import RecordNumber, StoredRecord
 from runctl.api_server.auth import Operator, Viewer
+from runctl.api_server.commands import complete_command
 from runctl.api_server.context import Context
 from runctl.api_server.control_commands import commit_control_command
 from runctl.api_server.run_registry import RunRegistry, read_numbered_record, read_snapshot
@@ -44,7 +45,9 @@ async def cancel_drill(context: Context, principal: Operator, request: CancelDri
         return ResponseModel()
 
     await commit_control_command(context, principal, "cancel_drill", request, ResponseModel, apply_cancellation)
-    return await describe_dump(context, principal, request.number)
+    return await complete_command(
+        context, request, DumpDescription, lambda: describe_dump(context, principal, request.number)
+    )
 
 
 @router.get("/dumps")

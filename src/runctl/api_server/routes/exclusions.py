@@ -72,7 +72,8 @@ async def _change_exclusions(
     transition: Callable[[ControlChange, frozenset[SlotId]], None],
     needs_health: bool = False,
 ) -> ExclusionList:
-    partitions = list_slot_partitions(context.spec, _resolve_slots(context.spec, request))
+    async def resolve_target() -> list[str]:
+        return list_slot_partitions(context.spec, _resolve_slots(context.spec, request))
 
     def apply_transition(change: ControlChange, _: Sequence[Condition]) -> ExclusionList:
         transition(change, _resolve_slots(change.spec, request))
@@ -85,6 +86,6 @@ async def _change_exclusions(
         request,
         ExclusionList,
         apply_transition,
-        partitions=partitions,
+        resolve_target=resolve_target,
         needs_health=needs_health,
     )

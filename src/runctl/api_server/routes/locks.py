@@ -33,12 +33,12 @@ async def list_locks(context: Context, _: Viewer) -> list[ControlLock]:
 @router.post("/locks/acquire")
 async def acquire_lock(context: Context, principal: Operator, request: AcquireLockRequest) -> ControlLock:
     """Acquire a partition's control lock, or take it over."""
-    name = resolve_partition(context.spec, request.partition).name
-    key = LOCKS.build_key(name)
     if request.force and not request.reason.strip():
         raise BadInputError("a takeover (--force) requires a reason (--reason), which the event log records")
 
     async def decide_acquisition() -> Decision[ControlLock]:
+        name = resolve_partition(context.spec, request.partition).name
+        key = LOCKS.build_key(name)
         previous, revision = await context.read_record(LOCKS, name)
         if previous and previous.holder == principal.name:
             return Decision(_build_lock(name, previous), compares={key: revision})
@@ -61,10 +61,10 @@ async def acquire_lock(context: Context, principal: Operator, request: AcquireLo
 @router.post("/locks/release")
 async def release_lock(context: Context, principal: Operator, request: ReleaseLockRequest) -> ControlLock:
     """Release the caller's control lock."""
-    name = resolve_partition(context.spec, request.partition).name
-    key = LOCKS.build_key(name)
 
     async def decide_release() -> Decision[ControlLock]:
+        name = resolve_partition(context.spec, request.partition).name
+        key = LOCKS.build_key(name)
         record, revision = await context.read_record(LOCKS, name)
         if record and record.holder != principal.name:
             raise build_lock_refusal(name, record)

@@ -21,7 +21,7 @@ from runctl.api.schemas.processes import (
 )
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.auth import Expert, Operator, Viewer
-from runctl.api_server.commands import Decision, commit_command
+from runctl.api_server.commands import Decision, commit_command, complete_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.locks import check_all_control_locks, check_control_lock
@@ -140,11 +140,17 @@ async def restart_process(
             )
         return Decision(_describe_process(status), f"restarted process {name}", compares)
 
-    process = await commit_command(context, principal, "process_restarted", request, ProcessInfo, decide_restart)
-    assert process.pid is not None
-    # A retry sends this again. The agent ignores it if the process no longer has that PID.
-    await context.controller.call(RestartProcess(name, process.pid))
-    return process
+    process = await commit_command(
+        context, principal, "process_restarted", request, ProcessInfo, decide_restart, path_parameters=[name]
+    )
+
+    async def send_restart() -> ProcessInfo:
+        assert process.pid is not None
+        # A retry sends this again. The agent ignores it if the process no longer has that PID.
+        await context.controller.call(RestartProcess(name, process.pid))
+        return process
+
+    return await complete_command(context, request, ProcessInfo, send_restart)
 
 
 @router.get("/restart")

@@ -11,6 +11,6 @@ router = APIRouter()
 
 
 @router.post("/requests/abandon")
-async def abandon_request(context: Context, _: Operator, request: AbandonRequest) -> AbandonResult:
+async def abandon_request(context: Context, principal: Operator, request: AbandonRequest) -> AbandonResult:
     """Refuse the command with this request ID from now on, unless it has a result already."""
-    return AbandonResult(is_abandoned=await abandon_command(context, request.request_id))
+    return AbandonResult(is_abandoned=await abandon_command(context, principal, request.request_id))

@@ -1,17 +1,24 @@
 """Servers, slots and their placement."""
 
 import asyncio
+from typing import Any
+from unicodedata import normalize
 
 from fastapi import APIRouter
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
-from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import check_slots_exist, list_slot_partitions, resolve_server
 from runctl.api_server.auth import Operator, Viewer
-from runctl.api_server.commands import SLOW_COMMAND_TIMEOUT_S, Decision, commit_command
+from runctl.api_server.commands import (
+    SLOW_COMMAND_TIMEOUT_S,
+    Decision,
+    build_command_key,
+    commit_command,
+    complete_command,
+)
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.history import HistoryRange, read_history
 from runctl.api_server.locks import check_control_lock
@@ -19,6 +26,7 @@ from runctl.api_server.slot_statuses import fetch_slot_statuses
 from runctl.etcd.keys import EVENTS, SLOTS
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import MIN_TICK
+from runctl.protocol.membership import GetLeadership
 from runctl.protocol.queries import GetServers, MoveSlots, RebalanceSlots, SlotOrigin, SlotStatus
 
 router = APIRouter()
@@ -26,9 +34,11 @@ router = APIRouter()
 _DESCRIBED_EVENTS = HistoryRange(limit=100)
 
 
-class _StoredOrigins(ResponseModel):
-    # The server and the epoch of each slot.
-    leases: dict[SlotId, tuple[str | None, Epoch]]
+class _MovePlan(ResponseModel):
+    # The server and the epoch of each slot, from which a controller sees that an earlier attempt has moved it.
+    leases: dict[SlotId, tuple[str | None, Epoch]] = {}
+    # Releases up to 0.3.0 stored the result instead.
+    moves: list[dict[str, Any]] | None = None
 
 
 def _build_slot_info(status: SlotStatus) -> SlotInfo:
@@ -87,48 +97,57 @@ async def describe_slot(context: Context, _: Viewer, slot: SlotId) -> SlotDescri
 @router.post("/slots/move")
 async def move_slots(context: Context, principal: Operator, request: MoveRequest) -> MoveResult:
     """Hand slots over to another server, with no gap."""
-    check_slots_exist(context.spec, request.slots)
-    target = None if request.target_server is None else resolve_server(context.spec, request.target_server).name
+    target = None if request.target_server is None else normalize("NFC", request.target_server)
 
-    async def decide_moves() -> Decision[MoveResult]:
-        await check_control_lock(context, principal, list_slot_partitions(context.spec, request.slots))
-        origins = await _record_origins(context, principal, request)
-        message = MoveSlots(sorted(set(request.slots)), target, principal.name, origins=origins)
-        return Decision(MoveResult.model_validate(await context.controller.call(message, SLOW_COMMAND_TIMEOUT_S)))
+    def build_message(plan: _MovePlan) -> MoveSlots:
+        origins = [SlotOrigin(slot, *lease) for slot, lease in plan.leases.items()]
+        return MoveSlots(sorted(set(request.slots)), target, principal.name, origins=origins)
 
-    return await commit_command(context, principal, "move", request, MoveResult, decide_moves)
+    async def decide_moves() -> Decision[_MovePlan]:
+        check_slots_exist(context.spec, request.slots)
+        if target is not None:
+            resolve_server(context.spec, target)
+        compares = await check_control_lock(context, principal, list_slot_partitions(context.spec, request.slots))
+        plan = await _read_origins(context, request.slots)
+        # Every cell must accept its part before any cell moves a slot.
+        await context.controller.call(replace(build_message(plan), is_dry_run=True), SLOW_COMMAND_TIMEOUT_S)
+        return Decision(plan, compares=compares)
+
+    plan = await commit_command(context, principal, "move", request, _MovePlan, decide_moves)
+    return await _complete_moves(context, request, plan, build_message(plan))
 
 
 @router.post("/slots/rebalance")
 async def rebalance_slots(context: Context, principal: Operator, request: CommandRequest) -> MoveResult:
     """Spread the slots evenly over the usable servers, with no gap."""
 
-    async def decide_moves() -> Decision[MoveResult]:
-        # A retry is harmless, because a balanced placement yields no moves.
-        await check_control_lock(context, principal, list_slot_partitions(context.spec, context.spec.slots_by_id))
-        moves = await context.controller.call(RebalanceSlots(principal.name), SLOW_COMMAND_TIMEOUT_S)
-        return Decision(MoveResult.model_validate(moves))
+    async def decide_moves() -> Decision[_MovePlan]:
+        partitions = list_slot_partitions(context.spec, context.spec.slots_by_id)
+        compares = await check_control_lock(context, principal, partitions)
+        await context.controller.cells.call_all_cells(GetLeadership(), SLOW_COMMAND_TIMEOUT_S)
+        return Decision(_MovePlan(), compares=compares)
 
-    return await commit_command(context, principal, "rebalance", request, MoveResult, decide_moves)
+    plan = await commit_command(context, principal, "rebalance", request, _MovePlan, decide_moves)
+    return await _complete_moves(context, request, plan, RebalanceSlots(principal.name, build_command_key(request)))
 
 
-async def _record_origins(context: ApiContext, principal: Principal, request: MoveRequest) -> list[SlotOrigin]:
-    """Return the slots' leases as they were at the first attempt of `request`.
+async def _complete_moves(
+    context: ApiContext, request: CommandRequest, plan: _MovePlan, message: MoveSlots | RebalanceSlots
+) -> MoveResult:
+    async def send_message() -> MoveResult:
+        return MoveResult.model_validate(await context.controller.call(message, SLOW_COMMAND_TIMEOUT_S))
 
-    The controller commits the moves before the API stores the result. A retry in between sends the same origins, from
-    which the controller sees that the slots have already moved.
-    """
-    slot_keys = {SLOTS.build_key(slot) for slot in request.slots}
+    if plan.moves is not None:
+        return MoveResult.model_validate(plan)
+    return await complete_command(context, request, MoveResult, send_message)
 
-    async def decide_origins() -> Decision[_StoredOrigins]:
-        origins = _StoredOrigins(leases=dict.fromkeys(request.slots, (None, Epoch(0))))
-        for entry in (await context.store.get_range(SLOTS.prefix, SLOTS.prefix_end)).entries:
-            if entry.value and entry.key in slot_keys:
-                record = SLOTS.decode(entry.value)
-                node = context.spec.nodes_by_name.get(record.owner.node) if record.owner else None
-                origins.leases[record.slot] = node.server.name if node else None, record.epoch
-        return Decision(origins)
 
-    origin_request = request.model_copy(update={"request_id": f"origins/{request.request_id}"})
-    stored = await commit_command(context, principal, "move_origins", origin_request, _StoredOrigins, decide_origins)
-    return [SlotOrigin(slot, *lease) for slot, lease in stored.leases.items()]
+async def _read_origins(context: ApiContext, slots: list[SlotId]) -> _MovePlan:
+    slot_keys = {SLOTS.build_key(slot) for slot in slots}
+    plan = _MovePlan(leases=dict.fromkeys(slots, (None, Epoch(0))))
+    for entry in (await context.store.get_range(SLOTS.prefix, SLOTS.prefix_end)).entries:
+        if entry.value and entry.key in slot_keys:
+            record = SLOTS.decode(entry.value)
+            node = context.spec.nodes_by_name.get(record.owner.node) if record.owner else None
+            plan.leases[record.slot] = node.server.name if node else None, record.epoch
+    return plan

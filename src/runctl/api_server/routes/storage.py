@@ -70,9 +70,9 @@ async def get_drain(context: Context, _: Viewer, server: str) -> DrainInfo:
 @router.post("/servers/drain")
 async def drain_server(context: Context, principal: Operator, request: ServerRequest) -> DrainInfo:
     """Request that a server give up its work. The drain starts once no dump is in progress."""
-    server = resolve_server(context.spec, request.server).name
 
     async def decide_drain() -> Decision[DrainInfo]:
+        server = resolve_server(context.spec, request.server).name
         old, revision = await _read_directives(context)
         other_servers = [*old.draining_servers, *old.pending_drains]
         response = DrainInfo(
@@ -90,9 +90,9 @@ async def drain_server(context: Context, principal: Operator, request: ServerReq
 @router.post("/servers/undrain")
 async def undrain_server(context: Context, principal: Operator, request: ServerRequest) -> DrainInfo:
     """Cancel a drain, or return a drained server to service. No slot moves."""
-    server = resolve_server(context.spec, request.server).name
 
     async def decide_undrain() -> Decision[DrainInfo]:
+        server = resolve_server(context.spec, request.server).name
         old, revision = await _read_directives(context)
         new = old.remove_drains([server])
         response = DrainInfo(server=server, state=DrainState.IN_SERVICE)

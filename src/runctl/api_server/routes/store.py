@@ -6,7 +6,7 @@ from fastapi import APIRouter, Response
 
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, TooLargeError
 from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, RestoreRequest, RestoreResult, StoreMember
-from runctl.api_server.auth import Expert, Viewer
+from runctl.api_server.auth import ConfirmedExpert, Expert, Viewer
 from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import Context
 from runctl.api_server.store_guard import StoreGuard
@@ -68,7 +68,7 @@ async def recover_store(context: Context, principal: Expert, request: RecoverSto
 
 
 @router.get("/store/backup", response_class=Response)
-async def get_backup(context: Context, _: Expert) -> Response:
+async def get_backup(context: Context, _: ConfirmedExpert) -> Response:
     """Return a backup file with every key at one revision."""
     prefix_end = compute_prefix_end(ROOT_PREFIX)
     tick = floor_to_grid(context.clock.get_present_tick() or 0, context.spec.grid_ticks)
@@ -79,7 +79,7 @@ async def get_backup(context: Context, _: Expert) -> Response:
 
 
 @router.post("/store/restore")
-async def restore_keys(context: Context, principal: Expert, request: RestoreRequest) -> RestoreResult:
+async def restore_keys(context: Context, principal: ConfirmedExpert, request: RestoreRequest) -> RestoreResult:
     """Add the records of one page of a backup that the store lacks. Repeating the request changes nothing."""
     if request.cluster != context.spec.name:
         raise CommandRefusedError(f"the backup is of cluster {request.cluster!r}, and this is {context.spec.name!r}")

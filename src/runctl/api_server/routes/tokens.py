@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError, NotFoundError
 from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principal, RevokeTokenRequest, Role, TokenInfo
-from runctl.api_server.auth import AnyRole, Expert
+from runctl.api_server.auth import AnyRole, ConfirmedExpert, Expert
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.token_registry import TokenRegistry
@@ -34,7 +34,7 @@ async def get_identity(principal: AnyRole) -> Principal:
 
 
 @router.get("/tokens")
-async def list_tokens(context: Context, _: Expert) -> list[TokenInfo]:
+async def list_tokens(context: Context, _: ConfirmedExpert) -> list[TokenInfo]:
     """List the tokens, without their secrets."""
     records, _compares = await _read_tokens(context)
     return sorted(map(TokenInfo.model_validate, records.values()), key=lambda token: token.name)

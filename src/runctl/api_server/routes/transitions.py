@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import hashlib
 from collections.abc import Callable, Sequence
+from operator import attrgetter
+from typing import Any
 
 from fastapi import APIRouter
 from msgspec.structs import asdict, replace
 
-from runctl.api.errors import BadInputError, CommandRefusedError, OutcomeUnknownError
+from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import ResponseModel
 from runctl.api.schemas.runs import (
     ConfigureRequest,
@@ -27,17 +29,25 @@ from runctl.api.schemas.runs import (
 from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import resolve_partition
 from runctl.api_server.auth import Operator, Viewer
+from runctl.api_server.commands import CommandFailedError, ResponseT, complete_command
 from runctl.api_server.context import ApiContext, Context
-from runctl.api_server.control_commands import commit_control_command, get_mirrored_control, wait_for_transition
+from runctl.api_server.control_commands import (
+    StoredResult,
+    commit_control_command,
+    confirm_opened_windows,
+    get_mirrored_control,
+    wait_for_transition,
+)
 from runctl.api_server.run_registry import read_numbered_record, read_snapshot
 from runctl.api_server.run_views import build_partition_info, build_run_info, count_missing_ticks
+from runctl.api_server.window_delivery import WindowDelivery
 from runctl.model.control import ControlRecord, PartitionState, RunSettings, RunState
-from runctl.model.health import Condition
+from runctl.model.health import Condition, format_slots
 from runctl.model.identifiers import RunNumber
-from runctl.model.spec import PartitionSpec
 from runctl.protocol.queries import GetHealth
 from runctl.runs import transitions
 from runctl.runs.change import ControlChange
+from runctl.runs.opened_slots import list_opened_slots
 from runctl.runs.parameters import ParameterError, Parameters, check_overrides, parse_assignments
 from runctl.runs.run_types import build_run_settings, get_declared_parameters, get_default_run_type
 from runctl.runs.tables import CONTROL, RUNS
@@ -47,7 +57,7 @@ router = APIRouter()
 
 _WARNING_TIMEOUT_S = 0.5
 
-RunTransition = Callable[[ControlChange, Sequence[Condition]], RunNumber]
+RunTransition = Callable[[ControlChange, str, Sequence[Condition]], RunNumber]
 
 
 class _PartitionOutcome(ResponseModel):
@@ -58,9 +68,11 @@ class _PartitionOutcome(ResponseModel):
 class _RunOutcome(ResponseModel):
     run: RunInfo
     sequence: int
+    # The settings of the run that starts once `run` has stopped and the partition is configured for them.
+    pending_settings: dict[str, Any] | None = None
 
 
-class _NotConfiguredError(CommandRefusedError):
+class _NotConfiguredError(UnavailableError):
     """Unlike a refusal, this is not stored as the result of the request."""
 
 
@@ -76,18 +88,10 @@ async def configure_partition(
     context: Context, principal: Operator, request: ConfigureRequest, wait: bool = True
 ) -> PartitionInfo:
     """Make the partition's declared processes ready for a run. If a required one fails, the response names it."""
-
-    def apply_configure(change: ControlChange, name: str) -> None:
-        transitions.configure_partition(change, name, request.run_type, _resolve_overrides(change, request))
-
-    outcome = await _change_partition(context, principal, "configure", request, apply_configure)
-    partition = await _wait_for_partition(context, outcome) if wait else outcome.partition
-    if partition.state is PartitionState.INITIAL and partition.configure_failure:
-        raise CommandRefusedError(
-            f"partition {partition.name} could not be configured: {partition.configure_failure}; "
-            "see `runctl get processes` and `runctl logs`"
-        )
-    return partition
+    outcome = await _commit_configure(context, principal, request)
+    if not wait:
+        return outcome.partition
+    return await complete_command(context, request, PartitionInfo, lambda: _wait_for_configure(context, outcome))
 
 
 @router.post("/partitions/scrap")
@@ -96,7 +100,9 @@ async def scrap_partition(
 ) -> PartitionInfo:
     """Return an idle partition to the initial state."""
     outcome = await _change_partition(context, principal, "scrap", request, transitions.scrap_partition)
-    return await _wait_for_partition(context, outcome) if wait else outcome.partition
+    if wait:
+        await _wait_for_partition(context, outcome)
+    return outcome.partition
 
 
 @router.post("/queue")
@@ -144,7 +150,6 @@ async def clear_queue(context: Context, principal: Operator, request: QueueReque
 @router.post("/runs/start")
 async def start_run(context: Context, principal: Operator, request: StartRunRequest, wait: bool = True) -> RunResult:
     """Start a run, configuring the partition first if needed."""
-    name = resolve_partition(context.spec, request.partition).name
     given_settings = RunSettings(**request.model_dump(include=set(RunSettings.__struct_fields__), exclude_none=True))
     if request.is_untimed and (request.duration_s or request.from_queue):
         raise BadInputError("--untimed cannot be combined with --duration or --queued")
@@ -153,11 +158,12 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
             "a queued run has its own settings; omit --type, --raw, --duration, --parameter and --comment"
         )
     may_configure = True
-    # The settings of the run that the last attempt tried to start.
-    attempted = RunSettings()
+    # The settings and the partition of the run that the last attempt tried to start.
+    attempted, resolved_name = RunSettings(), request.partition
 
-    def apply_start(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
-        nonlocal attempted
+    def apply_start(change: ControlChange, name: str, conditions: Sequence[Condition]) -> RunNumber:
+        nonlocal attempted, resolved_name
+        resolved_name = name
         transitions.check_last_run(change, name, request.last_run_number)
         transitions.check_queue_digest(change, name, request.queue_digest)
         if request.from_queue and request.queue_digest is None:
@@ -174,23 +180,19 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
             raise
 
     try:
-        outcome = await _change_run(context, principal, "start", request, name, apply_start, needs_health=True)
+        outcome = await _change_run(context, principal, "start", request, apply_start, needs_health=True)
     except _NotConfiguredError:
-        configure_id = "configure/" + hashlib.sha256(request.request_id.encode()).hexdigest()
+        configure_request = ConfigureRequest(
+            partition=resolved_name,
+            run_type=attempted.run_type,
+            parameters=attempted.parameter_overrides,
+            request_id="configure/" + hashlib.sha256(request.request_id.encode()).hexdigest(),
+        )
         # If configuring fails, the second attempt stores the refusal with its cause.
-        with contextlib.suppress(CommandRefusedError):
-            await configure_partition(
-                context,
-                principal,
-                ConfigureRequest(
-                    partition=name,
-                    run_type=attempted.run_type,
-                    parameters=attempted.parameter_overrides,
-                    request_id=configure_id,
-                ),
-            )
+        with contextlib.suppress(CommandRefusedError, BadInputError, NotFoundError):
+            await _wait_for_partition(context, await _commit_configure(context, principal, configure_request))
         may_configure = False
-        outcome = await _change_run(context, principal, "start", request, name, apply_start, needs_health=True)
+        outcome = await _change_run(context, principal, "start", request, apply_start, needs_health=True)
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
 
 
@@ -199,43 +201,37 @@ async def start_next_run(
     context: Context, principal: Operator, request: NextRunRequest, wait: bool = True
 ) -> RunResult:
     """End the current run and start another, at the same tick unless it needs a configure. Return the new run."""
-    name = (await _resolve_run_partition(context, request)).name
 
-    def apply_next(change: ControlChange, conditions: Sequence[Condition]) -> RunNumber:
+    def apply_next(change: ControlChange, name: str, conditions: Sequence[Condition]) -> RunNumber:
         transitions.check_queue_digest(change, name, request.queue_digest)
         if request.queue_digest is None:
             transitions.check_queue_head_actor(change, name)
         return transitions.start_next_run(change, name, request.run_number, conditions)
 
-    outcome = await _change_run(context, principal, "next", request, name, apply_next, needs_health=True)
+    outcome = await _change_run(context, principal, "next", request, apply_next, needs_health=True)
     if wait and outcome.run.state is RunState.STOPPING:
-        outcome = await _wait_for_pending_start(context, outcome)
+        return await complete_command(
+            context, request, RunResult, lambda: _wait_for_pending_start(context, outcome), attrgetter("is_finished")
+        )
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
 
 
 @router.post("/runs/stop")
 async def stop_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
     """Stop the current run. During a dump, the stop takes effect when the dump ends."""
-    partition = await _resolve_run_partition(context, request)
-    result, warnings = await asyncio.gather(
-        _change_current_run(context, principal, request, partition.name, transitions.stop_run, wait),
-        _list_stop_warnings(context, partition),
-    )
-    return result.model_copy(update={"warnings": warnings})
+    return await _change_current_run(context, principal, request, transitions.stop_run, wait, has_warnings=True)
 
 
 @router.post("/runs/pause")
 async def pause_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
     """Pause the current run. During a dump, the pause takes effect when the dump ends."""
-    name = (await _resolve_run_partition(context, request)).name
-    return await _change_current_run(context, principal, request, name, transitions.pause_run, wait)
+    return await _change_current_run(context, principal, request, transitions.pause_run, wait)
 
 
 @router.post("/runs/resume")
 async def resume_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
     """Resume the paused run, or cancel a deferred pause. It needs a controller, which tells the writers."""
-    name = (await _resolve_run_partition(context, request)).name
-    return await _change_current_run(context, principal, request, name, transitions.resume_run, wait, needs_health=True)
+    return await _change_current_run(context, principal, request, transitions.resume_run, wait, needs_health=True)
 
 
 def _build_settings(change: ControlChange, request: StartRunRequest | QueueRunRequest) -> RunSettings:
@@ -257,12 +253,17 @@ def _resolve_overrides(change: ControlChange, request: ConfigureRequest) -> Para
     return overrides
 
 
-async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> _RunOutcome:
+def _describe_settings(settings: RunSettings) -> dict[str, Any]:
+    return {name: getattr(settings, name) for name in RunSettings.__struct_fields__}
+
+
+async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> RunResult:
     name = stop.run.partition
 
     def is_decided(control: ControlRecord) -> bool:
         partition = control.get_partition(name)
-        return not partition.is_start_pending or bool(partition.configure_failure)
+        has_next_run = partition.last_run_number > stop.run.number
+        return has_next_run or not partition.is_start_pending or bool(partition.configure_failure)
 
     if await _wait_for_run(context, stop):
         await wait_for_transition(context, name, is_decided)
@@ -270,17 +271,53 @@ async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> _Ru
     partition = control.get_partition(name)
     for number in range(stop.run.number + 1, control.last_run_number + 1):
         run, _ = await context.read_record(RUNS, number)
-        if run and run.partition == name:
-            return _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
+        if run is None or run.partition != name:
+            continue
+        if stop.pending_settings not in (None, _describe_settings(run.settings)):
+            raise OutcomeUnknownError(
+                f"it only ended run {stop.run.number}: another command withdrew the following run, and "
+                f"{run.settings.operator} has started run {number} instead"
+            )
+        # The controller has opened this run, and can fail before it tells the writers.
+        slots = list_opened_slots(context.spec, ControlRecord(), replace(control, runs={run.number: run}))
+        opened = StoredResult(opened_slots=format_slots(slots), schedule_version=control.schedule_version)
+        await confirm_opened_windows(context.get_service(WindowDelivery), opened)
+        start = _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
+        return RunResult(**dict(start.run), is_finished=await _wait_for_run(context, start))
     cause = partition.configure_failure or "see `runctl get partitions`"
     raise OutcomeUnknownError(f"the end of run {stop.run.number} is recorded, but no run has followed it: {cause}")
 
 
-async def _resolve_run_partition(context: ApiContext, request: RunRequest) -> PartitionSpec:
-    name = request.partition
-    if name is None and request.run_number is not None and len(context.spec.partitions) > 1:
-        name = (await read_numbered_record(context, RUNS, request.run_number)).partition
-    return resolve_partition(context.spec, name)
+async def _commit_partition_command(
+    context: ApiContext,
+    principal: Principal,
+    kind: str,
+    request: PartitionRequest,
+    response_type: type[ResponseT],
+    apply_command: Callable[[ControlChange, str, Sequence[Condition]], ResponseT],
+    needs_health: bool = False,
+) -> ResponseT:
+    name = ""
+
+    async def resolve_target() -> list[str]:
+        nonlocal name
+        requested_name = request.partition
+        run_number = request.run_number if isinstance(request, RunRequest) else None
+        if requested_name is None and run_number is not None and len(context.spec.partitions) > 1:
+            requested_name = (await read_numbered_record(context, RUNS, run_number)).partition
+        name = resolve_partition(context.spec, requested_name).name
+        return [name]
+
+    return await commit_control_command(
+        context,
+        principal,
+        kind,
+        request,
+        response_type,
+        lambda change, conditions: apply_command(change, name, conditions),
+        resolve_target=resolve_target,
+        needs_health=needs_health,
+    )
 
 
 async def _change_partition(
@@ -290,25 +327,52 @@ async def _change_partition(
     request: PartitionRequest,
     transition: Callable[[ControlChange, str], None],
 ) -> _PartitionOutcome:
-    spec = resolve_partition(context.spec, request.partition)
+    def apply_transition(change: ControlChange, name: str, _: Sequence[Condition]) -> _PartitionOutcome:
+        transition(change, name)
+        info = build_partition_info(change.control, transitions.get_partition_spec(change.spec, name))
+        return _PartitionOutcome(partition=info, sequence=change.control.get_partition(name).sequence)
 
-    def apply_transition(change: ControlChange, _: Sequence[Condition]) -> _PartitionOutcome:
-        transition(change, spec.name)
-        sequence = change.control.get_partition(spec.name).sequence
-        return _PartitionOutcome(partition=build_partition_info(change.control, spec), sequence=sequence)
-
-    return await commit_control_command(
-        context, principal, kind, request, _PartitionOutcome, apply_transition, partitions=[spec.name]
-    )
+    return await _commit_partition_command(context, principal, kind, request, _PartitionOutcome, apply_transition)
 
 
-async def _wait_for_partition(context: ApiContext, outcome: _PartitionOutcome) -> PartitionInfo:
+async def _commit_configure(context: ApiContext, principal: Principal, request: ConfigureRequest) -> _PartitionOutcome:
+    def apply_configure(change: ControlChange, name: str) -> None:
+        transitions.configure_partition(change, name, request.run_type, _resolve_overrides(change, request))
+
+    return await _change_partition(context, principal, "configure", request, apply_configure)
+
+
+async def _wait_for_partition(context: ApiContext, outcome: _PartitionOutcome) -> None:
     name = outcome.partition.name
     if not await wait_for_transition(
         context, name, lambda control: control.get_partition(name).finished_sequence >= outcome.sequence
     ):
         raise OutcomeUnknownError(f"no controller has finished the transition of partition {name}")
-    return build_partition_info(get_mirrored_control(context), resolve_partition(context.spec, name))
+
+
+async def _wait_for_configure(context: ApiContext, outcome: _PartitionOutcome) -> PartitionInfo:
+    """Return the result of this configure, which the partition's state shows only until later commands change it."""
+    name = outcome.partition.name
+
+    def has_ended(control: ControlRecord) -> bool:
+        partition = control.get_partition(name)
+        return partition.finished_sequence >= outcome.sequence or partition.sequence > outcome.sequence
+
+    if not await wait_for_transition(context, name, has_ended):
+        raise OutcomeUnknownError(f"no controller has finished the transition of partition {name}")
+    if outcome.partition.state is PartitionState.CONFIGURED:
+        return outcome.partition
+    failure = transitions.find_configure_failure(get_mirrored_control(context).get_partition(name), outcome.sequence)
+    if failure is None:
+        raise OutcomeUnknownError(
+            f"later commands have changed partition {name}, so the result of this configure is no longer known; "
+            "see `runctl get partitions`, and use a new request ID to configure it again"
+        )
+    if failure:
+        raise CommandFailedError(
+            f"partition {name} could not be configured: {failure}; see `runctl get processes` and `runctl logs`"
+        )
+    return outcome.partition.model_copy(update={"state": PartitionState.CONFIGURED, "configure_failure": ""})
 
 
 async def _change_run(
@@ -316,17 +380,21 @@ async def _change_run(
     principal: Principal,
     kind: str,
     request: PartitionRequest,
-    name: str,
     transition: RunTransition,
     needs_health: bool = False,
 ) -> _RunOutcome:
-    def apply_transition(change: ControlChange, conditions: Sequence[Condition]) -> _RunOutcome:
-        number = transition(change, conditions)
-        sequence = change.control.get_partition(name).sequence
-        return _RunOutcome(run=build_run_info(context.spec, change.control.runs[number]), sequence=sequence)
+    def apply_transition(change: ControlChange, name: str, conditions: Sequence[Condition]) -> _RunOutcome:
+        number = transition(change, name, conditions)
+        partition = change.control.get_partition(name)
+        pending_run = next(iter(partition.queue), None) if partition.is_start_pending else None
+        return _RunOutcome(
+            run=build_run_info(context.spec, change.control.runs[number]),
+            sequence=partition.sequence,
+            pending_settings=_describe_settings(pending_run) if pending_run else None,
+        )
 
-    return await commit_control_command(
-        context, principal, kind, request, _RunOutcome, apply_transition, partitions=[name], needs_health=needs_health
+    return await _commit_partition_command(
+        context, principal, kind, request, _RunOutcome, apply_transition, needs_health
     )
 
 
@@ -334,29 +402,37 @@ async def _change_current_run(
     context: ApiContext,
     principal: Principal,
     request: RunRequest,
-    name: str,
     transition: Callable[[ControlChange, str, int | None], RunNumber],
     wait: bool,
     needs_health: bool = False,
+    has_warnings: bool = False,
 ) -> RunResult:
-    """Return the run as the command left it, or its final record after a finished stop, with current tick counts."""
+    """Return the run as the command left it, or its final record after a finished stop."""
     outcome = await _change_run(
         context,
         principal,
         transition.__name__,
         request,
-        name,
-        lambda change, _: transition(change, name, request.run_number),
+        lambda change, name, _: transition(change, name, request.run_number),
         needs_health,
     )
-    is_finished = wait and await _wait_for_run(context, outcome)
-    run = await read_numbered_record(context, RUNS, outcome.run.number)
-    was_incomplete = outcome.run.state is RunState.STOPPING or outcome.run.deferred_action
-    info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
-    # The cells are now busy committing the run's logs. They need not be asked again what is pending.
-    run = replace(run, is_settled=run.is_settled or run.is_saved)
-    counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
-    return RunResult.model_validate({**dict(info), **asdict(counts), "is_finished": is_finished})
+
+    async def wait_for_result() -> RunResult:
+        is_finished = wait and await _wait_for_run(context, outcome)
+        run = await read_numbered_record(context, RUNS, outcome.run.number)
+        was_incomplete = outcome.run.state is RunState.STOPPING or outcome.run.deferred_action
+        info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
+        # The cells are now busy committing the run's logs. They need not be asked again what is pending.
+        run = replace(run, is_settled=run.is_settled or run.is_saved)
+        counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
+        return RunResult.model_validate({**dict(info), **asdict(counts), "is_finished": is_finished})
+
+    async def add_warnings() -> RunResult:
+        result, warnings = await asyncio.gather(wait_for_result(), _list_stop_warnings(context, outcome.run.partition))
+        return result.model_copy(update={"warnings": warnings})
+
+    complete = add_warnings if has_warnings else wait_for_result
+    return await complete_command(context, request, RunResult, complete, attrgetter("is_finished"))
 
 
 async def _wait_for_run(context: ApiContext, outcome: _RunOutcome) -> bool:
@@ -381,9 +457,10 @@ async def _wait_for_run(context: ApiContext, outcome: _RunOutcome) -> bool:
     return await wait_for_transition(context, name, is_finished)
 
 
-async def _list_stop_warnings(context: ApiContext, partition: PartitionSpec) -> list[str]:
+async def _list_stop_warnings(context: ApiContext, name: str) -> list[str]:
+    partition = next((partition for partition in context.spec.partitions if partition.name == name), None)
     with contextlib.suppress(TransportError):
         health = await context.controller.call(GetHealth(), _WARNING_TIMEOUT_S)
-        if cause := transitions.describe_degradation(partition, health.conditions):
+        if partition and (cause := transitions.describe_degradation(partition, health.conditions)):
             return [f"a new run would be refused, because {cause}"]
     return []

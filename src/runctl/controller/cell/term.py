@@ -161,7 +161,7 @@ class CellTerm(ActiveTerm):
         logs = LogReconciler(
             table, progress, requests, history, membership, lambda: self.store.directives, clock.get_passed_tick
         )
-        MoveService(self.router, table, membership, leases)
+        MoveService(self.router, table, membership, leases, self.store.etcd)
         self.publisher.senders.append(assignments.mark_member)
         specs.listeners.append(leases.queue_refresh)
         self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.queue_refresh)

@@ -16,5 +16,6 @@ export const buildMarkCopiedCommand = (label, subject, selection) => ({
   title: `Mark ${subject} as copied off site`,
   description: "Check the copy first. The mark allows the files of a real dump to be deleted here.",
   fields: [{ name: "location", label: "Location of the copy", required: true, maxlength: 1000 }],
-  buildMessage: (values) => ({ path: "/files/mark-copied", body: JSON.stringify({ ...selection, ...values }) }),
+  path: "/files/mark-copied",
+  body: selection,
 });

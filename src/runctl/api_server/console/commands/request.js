@@ -51,7 +51,8 @@ class CommandRequest {
       if (!warnings.length) setTimeout(() => this.dismiss(), describeResult ? SUCCESS_DISPLAY_MS : 0);
     } catch (error) {
       if (abortSignal.aborted) return;
-      const isUnknown = isRetry ? error.isTransient : error.kind === "outcome_unknown";
+      const isInconclusive = error.isTransient || error.kind === "unauthenticated";
+      const isUnknown = isRetry ? isInconclusive : error.kind === "outcome_unknown";
       this.#setPhase(isUnknown ? "unknown" : "failed", error.message);
     }
     refreshResources();

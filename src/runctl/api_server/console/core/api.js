@@ -40,11 +40,12 @@ function listOrigins(configuredEndpoints) {
   return [...new Set([location.origin, ...origins])];
 }
 
+const mayHaveApplied = (reply) => reply?.body.error !== "unavailable";
+
 /** `replies` has null for a server that did not respond. The first reply is from the best-connected server. */
 function buildFailure(replies, isCommand) {
-  const mayHaveApplied = isCommand && replies.some((reply) => reply?.body.error !== "unavailable");
   const message = replies.find(Boolean)?.body.message ?? "no API server responds";
-  return new ApiError(mayHaveApplied ? "outcome_unknown" : "unavailable", message);
+  return new ApiError(isCommand && replies.some(mayHaveApplied) ? "outcome_unknown" : "unavailable", message);
 }
 
 /** An integer that a double would round, such as a run's seed, becomes a value that `JSON.stringify` writes exactly. */
@@ -154,7 +155,12 @@ class ApiClient {
       const reply = await endpoint.sendRequest(path, this.token, options);
       replies.push(reply);
       if (!reply || reply.status >= 500) continue;
-      if (reply.status !== 200) throw this.#buildRejection(reply);
+      if (reply.status !== 200) {
+        const rejection = this.#buildRejection(reply);
+        // A server that refuses the token does not look up the request ID.
+        const isUnknown = reply.status === 401 && options.body && replies.slice(0, -1).some(mayHaveApplied);
+        throw isUnknown ? new ApiError("outcome_unknown", rejection.message) : rejection;
+      }
       if (!accepted || !reply.isPartial) accepted = reply;
       if (!reply.isPartial) break;
     }

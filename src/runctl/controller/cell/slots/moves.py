@@ -6,7 +6,9 @@ from collections.abc import Mapping
 from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.placement import place_slots, plan_rebalance
 from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.command_guard import check_command_unfinished
 from runctl.controller.servers.membership import Membership
+from runctl.etcd.store import Store
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import SlotId
 from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
@@ -15,7 +17,10 @@ from runctl.transport.errors import RefusedError
 
 
 class MoveService:
-    def __init__(self, router: Router, table: SlotTable, membership: Membership, leases: LeaseReconciler) -> None:
+    def __init__(
+        self, router: Router, table: SlotTable, membership: Membership, leases: LeaseReconciler, store: Store
+    ) -> None:
+        self._store = store
         self._table = table
         self._membership = membership
         self._leases = leases
@@ -57,6 +62,8 @@ class MoveService:
             if unplaced := [load.slot for load in loads if load.slot not in placement]:
                 subject = f"server {target} is down, is draining or has no" if target else "no other server has"
                 raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
+            if request.is_dry_run:
+                return SlotMoveList([])
             new_moves = await self._commit_moves(placement, request.operator)
             return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
 
@@ -77,6 +84,7 @@ class MoveService:
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         async with self._lock:
+            await check_command_unfinished(self._store, request.command_key)
             placement = self._plan_rebalance()
             return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
+from runctl.controller.command_guard import check_command_unfinished
 from runctl.controller.run.archive.lookup import FileLookup
 from runctl.controller.run.archive.losses import ArchiveLossRecorder
 from runctl.controller.run.cells import CellMonitor
@@ -22,6 +23,7 @@ from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import to_seconds
 from runctl.protocol.archive import (
     CheckArchived,
+    FilePlan,
     FileSelection,
     MarkedFiles,
     MarkFilesCopied,
@@ -50,8 +52,12 @@ class ReleaseService:
         router.add(ReleaseArchiveFiles, self._release_files)
         router.add(MarkFilesCopied, self._mark_files_copied)
 
-    async def _select_files_to_change(self, selection: FileSelection) -> list[ArchiveFile]:
+    async def _select_files_to_change(self, selection: FileSelection, plan: FilePlan | None) -> list[ArchiveFile]:
         """Call this with the catalogue's lock."""
+        if plan:
+            await check_command_unfinished(self._store.etcd, plan.command_key)
+            # An earlier attempt may have released some of the files.
+            selection = FileSelection(tuple(name for name in plan.names if name in self._catalogue.files))
         spans = await self._lookup.select_spans(selection)
         for span in spans:
             await self._check_archived(span)
@@ -65,7 +71,8 @@ class ReleaseService:
             )
 
     async def _iterate_committed_names(self, files: list[ArchiveFile]) -> AsyncIterator[str]:
-        """Commit `files`, and yield the names in each transaction as text."""
+        """Commit those of `files` that differ from the catalogue, and yield each transaction's names as text."""
+        files = [file for file in files if file != self._catalogue.files.get(file.name)]
         for index in range(0, len(files), KEYS_PER_TRANSACTION):
             batch = {file.name: file for file in files[index : index + KEYS_PER_TRANSACTION]}
             await self._catalogue.commit_files(batch)
@@ -74,9 +81,9 @@ class ReleaseService:
     async def _mark_files_copied(self, _: Connection, request: MarkFilesCopied) -> MarkedFiles:
         await self._wait_until_writable()
         async with self._catalogue.lock:
-            selected = await self._select_files_to_change(request.selection)
+            selected = await self._select_files_to_change(request.selection, request.plan)
             files = [replace(file, offsite_copy=request.copy) for file in selected if file.state is FileState.STORED]
-            async for names in self._iterate_committed_names(files):
+            async for names in self._iterate_committed_names([] if request.is_dry_run else files):
                 message = f"{names} copied to {request.copy.location}"
                 self._store.record_event("files_copied", message, actor=request.copy.operator)
             return MarkedFiles([file.name for file in files])
@@ -86,7 +93,7 @@ class ReleaseService:
         async with self._catalogue.lock:
             result = ReleasedFiles([], {})
             uncopied_names = []
-            for file in await self._select_files_to_change(request.selection):
+            for file in await self._select_files_to_change(request.selection, request.plan):
                 spans = list_overlapping_spans(file, self._history.spans)
                 reason = _describe_unselected_span(file, spans, request.selection)
                 if not reason and self._lacks_offsite_copy(file, spans):
