@@ -184,7 +184,7 @@ async def _plan_transition(
     voter_count = await context.store.count_voters()
     if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers(), voter_count):
         causes.append(cause)
-    lost_nodes = directives.lost_nodes if directives else ()
+    lost_nodes = directives.absent_nodes if directives else ()
     removed_nodes = [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in lost_nodes]
     causes += [cause async for cause in _list_undrained_nodes(context, removed_nodes, directives_revision)]
     if (control or ControlRecord()).list_records() and count_excess_slots(spec) > count_excess_slots(old_spec):

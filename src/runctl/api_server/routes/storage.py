@@ -111,7 +111,7 @@ async def declare_lost(context: Context, principal: Expert, request: ServerReque
         lock_compares = await check_all_control_locks(context, principal)
         old, revision = await _read_directives(context)
         estimate = await _check_with_controller(context, CheckDeclareLost(request.server))
-        new = replace(old, lost_nodes=tuple(sorted({*old.lost_nodes, *estimate.nodes})))
+        new = old.declare_lost(estimate.nodes)
         response = LossDeclaration(server=request.server, affected_slots=list(estimate.slots))
         return _build_decision(
             response, f"declared the storage of server {request.server} lost", request, new, revision, lock_compares
