@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Mapping
 from concurrent.futures import Future, wait
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -29,6 +29,7 @@ from runctl.api.errors import (
     UnavailableError,
 )
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, CommandRequest, RequestModel
+from runctl.client.probes import SharedProbe
 from runctl.client.settings import ClientSettings, load_client_settings
 from runctl.client.tls_socket import BatchingTlsSocket
 
@@ -74,9 +75,13 @@ class ClientBase:
         self._http = httpx.Client(transport=self._create_transport(tls_context), headers=headers, trust_env=False)
         self._endpoints = [endpoint.rstrip("/") for endpoint in settings.endpoints]
         self._preferred_index = 0
+        # By endpoint and probe timeout.
+        self._probes: dict[tuple[str, float], SharedProbe] = {}
 
     def _create_transport(self, tls_context: ssl.SSLContext) -> httpx.BaseTransport:
-        return httpx.HTTPTransport(verify=tls_context, trust_env=False)
+        # With a limit on connections, long polls could hold them all, and an alert would wait for one.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None)
+        return httpx.HTTPTransport(verify=tls_context, trust_env=False, limits=limits)
 
     @classmethod
     def from_file(cls, path: Path | str | None = None) -> Self:
@@ -207,12 +212,13 @@ class ClientBase:
 
         # A daemon thread, unlike an executor's, does not delay the interpreter's exit when it is abandoned.
         threading.Thread(target=send_request, daemon=True).start()
+        request_time = time.monotonic()
+        probe = self._probes.setdefault((endpoint, probe_timeout_s), SharedProbe())
+        send_probe = partial(self._http.get, f"{endpoint}{API_PREFIX}/identity", timeout=probe_timeout_s)
         while not wait([future], _PROBE_INTERVAL_S).done:
-            try:
-                self._http.get(f"{endpoint}{API_PREFIX}/identity", timeout=probe_timeout_s)
-            except httpx.TransportError as error:
-                if not future.done():
-                    raise httpx.ReadTimeout(f"probe failed: {error}") from error
+            error = probe.find_error(send_probe, request_time, time.monotonic() - _PROBE_INTERVAL_S)
+            if error and not future.done():
+                raise httpx.ReadTimeout(f"probe failed: {error}") from error
         return future.result()
 
 
