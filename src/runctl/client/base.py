@@ -28,7 +28,7 @@ from runctl.api.errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, CommandRequest, RequestModel
+from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, TRY_NEXT_HEADER, CommandRequest, RequestModel
 from runctl.client.probes import SharedProbe
 from runctl.client.settings import ClientSettings, load_client_settings
 from runctl.client.tls_socket import BatchingTlsSocket
@@ -163,6 +163,8 @@ class ClientBase:
                     is_unknown = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout)
                 else:
                     self._preferred_index = self._endpoints.index(endpoint)
+                    if TRY_NEXT_HEADER in response.headers:
+                        self._preferred_index = (self._preferred_index + 1) % len(self._endpoints)
                     if response.is_success and PARTIAL_HEADER in response.headers:
                         partial_content = partial_content or response.content
                         continue

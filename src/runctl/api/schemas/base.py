@@ -22,6 +22,8 @@ from runctl.model.times import parse_timestamp
 API_PREFIX = "/api/v1"
 # Marks a response of a server that cannot reach etcd or the controller. Another server may know more.
 PARTIAL_HEADER = "Runctl-Partial"
+# The reply is usable, but the next request should go to another server.
+TRY_NEXT_HEADER = "Runctl-Try-Next"
 MAX_TEXT_LENGTH = 4000
 
 _DECIMAL_SERIALIZER = PlainSerializer(str, when_used="json")

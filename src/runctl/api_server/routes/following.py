@@ -6,6 +6,7 @@ import time
 from fastapi import APIRouter, Response
 
 from runctl.api.errors import UnavailableError
+from runctl.api.schemas.base import TRY_NEXT_HEADER
 from runctl.api.schemas.data import BINARY_MEDIA_TYPE
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.api_server.auth import Viewer
@@ -13,7 +14,7 @@ from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
-from runctl.archive.following import iterate_readable_ranges
+from runctl.archive.following import SavedBatch, iterate_readable_ranges
 from runctl.model.blocks import Block, LogRange
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, to_seconds
@@ -38,14 +39,19 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
         for slot in request.unread.keys() & slots.keys()
         for tick_range in request.unread[slot]
     ]
-    read_blocks = _read_live_blocks if request.live else _read_saved_blocks
     try:
-        return BlocksResponse(await read_blocks(context, unread, request.wait_s))
+        if request.live:
+            return BlocksResponse(await _read_live_blocks(context, unread, request.wait_s))
+        batch = await _read_saved_blocks(context, unread, request.wait_s)
     except TransportError as error:
         raise UnavailableError(str(error)) from error
+    response = BlocksResponse(batch.blocks)
+    if batch.is_partial:
+        response.headers[TRY_NEXT_HEADER] = "1"
+    return response
 
 
-async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
+async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> SavedBatch:
     reads = context.get_service(FollowerReads)
     if wait_s or not unread:
         logs = await reads.watcher.wait_for_logs(
@@ -54,7 +60,7 @@ async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s
     else:
         logs = await reads.saved.open_logs(unread)
     async with context.get_service(ReadQueues).log_reads.admit_read():
-        return (await reads.batches.read_batch(logs, unread)).blocks
+        return await reads.batches.read_batch(logs, unread)
 
 
 async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
