@@ -18,7 +18,7 @@ import msgspec
 from pydantic import Field
 
 from runctl.api.errors import UnauthenticatedError
-from runctl.api.schemas.tokens import Principal, ReplicaPrincipal, Role
+from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal, ReplicaPrincipal, Role
 from runctl.api_server.context import ApiContext
 from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.process_tables import REPLICAS
@@ -113,7 +113,10 @@ class TokenRegistry:
         if token.startswith(TOKEN_PREFIX) and (claims := verify_replica_token(self._keys, token)):
             await self._check_replica_epoch(claims)
             return ReplicaPrincipal(
-                name=f"process/{claims.name}", role=Role(claims.role), replica=claims.name, epoch=claims.epoch
+                name=REPLICA_PRINCIPAL_PREFIX + claims.name,
+                role=Role(claims.role),
+                replica=claims.name,
+                epoch=claims.epoch,
             )
         digest = compute_token_digest(token)
         record = self._records.get(digest) or await self._look_up_token(token)

@@ -49,7 +49,9 @@ _DUMP_COLUMNS: list[Column[DumpInfo]] = [
     ("clamped", lambda dump: dump.is_clamped),
 ]
 
-SourceArgument = Annotated[str, typer.Argument(help="The name of the source's token.")]
+SourceArgument = Annotated[
+    str, typer.Argument(help="The name of the source's token, or process/REPLICA for a declared process.")
+]
 
 
 def send_alert(

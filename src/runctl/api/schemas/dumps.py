@@ -2,15 +2,14 @@
 
 from datetime import datetime
 from enum import StrEnum
-from typing import Self
+from typing import Annotated, Self
 
-from pydantic import Field, model_validator
+from pydantic import AfterValidator, Field, model_validator
 
 from runctl.api.schemas.base import (
     CommandRequest,
     JsonTick,
     JsonTickCount,
-    Name,
     NonBlankText,
     RequestModel,
     RequestTime,
@@ -18,6 +17,8 @@ from runctl.api.schemas.base import (
     generate_request_id,
 )
 from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, ExclusionInfo, RecordNumber, SlotLoss
+from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX
+from runctl.model.names import validate_name
 from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.runs.notices import MAX_ALERT_ID_LENGTH
 
@@ -67,15 +68,23 @@ class ClockReading(ResponseModel):
     utc_offset_s: int = 0
 
 
-class MuteRequest(CommandRequest):
-    """`source` is the name of a token."""
+def _validate_source(source: str) -> str:
+    name = source.removeprefix(REPLICA_PRINCIPAL_PREFIX)
+    return source.removesuffix(name) + validate_name(name)
 
-    source: Name
+
+SourceName = Annotated[str, AfterValidator(_validate_source)]
+
+
+class MuteRequest(CommandRequest):
+    """`source` is the name of a token, or `process/REPLICA`."""
+
+    source: SourceName
     reason: NonBlankText = Field(max_length=MAX_COMMENT_LENGTH)
 
 
 class UnmuteRequest(CommandRequest):
-    source: Name
+    source: SourceName
 
 
 class CancelDrillRequest(CommandRequest):

@@ -22,7 +22,7 @@ from runctl.api.schemas.dumps import (
     MuteRequest,
     UnmuteRequest,
 )
-from runctl.api.schemas.tokens import Principal
+from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal
 from runctl.api_server.alert_correction import AlertCorrector
 from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S, Acknowledgement, AlertDispatcher
 from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, RefusalLog, log_ignored_alert
@@ -32,6 +32,7 @@ from runctl.api_server.control_commands import commit_control_command, fetch_pre
 from runctl.api_server.routes.dumps import describe_dump
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.api_server.window_delivery import WindowDelivery
+from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.health import Condition
@@ -141,11 +142,15 @@ async def send_notice(
 
 @router.post("/alerts/mute")
 async def mute_source(context: Context, principal: Expert, request: MuteRequest) -> MutedSources:
-    """Ignore the future alerts of one token. A dump in progress goes on."""
+    """Ignore the future alerts of one token or replica. A dump in progress goes on."""
 
     async def resolve_source() -> list[str]:
         tokens = context.get_service(TokenRegistry).merge_records((await context.read_record(TOKENS))[0])
-        if request.source not in (names := {token.name for token in tokens.values()}):
+        names = {token.name for token in tokens.values()}
+        # A replica that has left the configuration keeps running, and keeps its record, until the dump ends.
+        entries = (await context.store.get_range(REPLICAS.prefix, REPLICAS.prefix_end)).entries
+        names.update(REPLICA_PRINCIPAL_PREFIX + REPLICAS.decode(value).name for _, value, _ in entries if value)
+        if request.source not in names:
             raise NotFoundError.from_name("alert source", request.source, names)
         return []
 
@@ -160,7 +165,7 @@ async def mute_source(context: Context, principal: Expert, request: MuteRequest)
 
 @router.post("/alerts/unmute")
 async def unmute_source(context: Context, principal: Expert, request: UnmuteRequest) -> MutedSources:
-    """Accept the alerts of a muted token again."""
+    """Accept the alerts of a muted source again."""
 
     def apply_unmute(change: ControlChange, _: Sequence[Condition]) -> MutedSources:
         dumps.unmute_source(change, request.source)
