@@ -1,18 +1,22 @@
-"""Live followers whose older ticks are unreadable, or whose front-end has lost its ring."""
+"""Followers beside unreadable ranges, a front-end that has lost its ring, and other followers."""
 
 import asyncio
 
 import pytest
 
+from runctl.api_server.follower_reads import FollowerReads
 from runctl.archive.ring_reader import RingReader
 from runctl.archive.source import SavedLog
+from runctl.archive.writer_directory import WriterDirectory
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.blocks import build_gap_block
+from runctl.model.blocks import LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.ticks import to_seconds, to_ticks
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
 from runctl.sim.faults import FaultKind
+from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs
-from tests.simulation.test_followers import Follower, describe_origin
+from tests.simulation.test_followers import Follower, describe_origin, hold_fault
 
 
 def test_unreadable_backlog_delays_no_batch_of_the_rings(monkeypatch):
@@ -76,3 +80,26 @@ def test_dead_link_comes_as_a_gap_without_delay(has_open_run):
         assert describe_origin(follower.records[1][-1]) is GapReason.FRONTEND_DOWN
 
     run_script(play_script, is_tolerated=False)
+
+
+def test_query_for_other_followers_does_not_turn_saved_data_into_a_gap(monkeypatch):
+    fetch_tails, followed_log = WriterDirectory.fetch_tails, (1, Stream.REDUCED)
+
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=False)
+        start_tick = follower.unread[1][0][0]
+        await asyncio.sleep(1)
+        with hold_fault(faults.kill_nodes, cluster, [cluster.read_slot_record(1).owner.node]):
+            await asyncio.sleep(5)
+        # The other two logs are located by the controller, whose reply also has `followed_log`.
+        monkeypatch.setattr(
+            WriterDirectory, "fetch_tails", lambda self, _: fetch_tails(self, {followed_log: start_tick})
+        )
+        present_tick = cluster.get_present_tick()
+        others = [LogRange(1, Stream.RAW, present_tick, MAX_TICK), LogRange(2, Stream.REDUCED, present_tick, MAX_TICK)]
+        source = follower.context.get_service(FollowerReads).saved
+        logs = await source.open_logs([LogRange(*followed_log, start_tick, MAX_TICK), *others])
+        assert {block.gap_reason for block in await logs[followed_log].read_blocks(start_tick, MAX_TICK)} == {None}
+
+    run_script(play_script)

@@ -73,7 +73,14 @@ class DataSource:
             end_tick=max(requested.end_tick for requested in ranges),
         )
         layouts = await self.controller.call(request, QUERY_TIMEOUT_S)
-        return {(layout.slot, layout.stream): SavedLog(self, request, layouts, layout) for layout in layouts.layouts}
+        # The reply has every stream of every slot. A log that `ranges` omit may be read from an earlier tick than the
+        # request's, and its layout would show those ticks as not requested.
+        log_ids = {(requested.slot, requested.stream) for requested in ranges}
+        return {
+            log_id: SavedLog(self, request, layouts, layout)
+            for layout in layouts.layouts
+            if (log_id := (layout.slot, layout.stream)) in log_ids
+        }
 
 
 class ReadAhead:
