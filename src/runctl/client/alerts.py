@@ -40,11 +40,13 @@ class AlertBroadcast:
         self._content = content
         self._outcomes: queue.SimpleQueue[tuple[str, AlertResult | Exception]] = queue.SimpleQueue()
         self._finished = threading.Event()
+        self._endpoints: set[str] = set()
 
-    def send_to_all(self, endpoints: list[str], retry_timeout_s: float) -> AlertResult:
+    def send_to_all(
+        self, endpoints: list[str], reload_endpoints: Callable[[], list[str]], retry_timeout_s: float
+    ) -> AlertResult:
         """Return when all slots are confirmed, or when every server has been tried and one has accepted the alert."""
-        for endpoint in endpoints:
-            threading.Thread(target=self._retry_endpoint, args=[endpoint], daemon=True).start()
+        self._add_endpoints(endpoints)
         results: dict[str, AlertResult] = {}
         errors: dict[str, Exception] = {}
         try:
@@ -54,8 +56,9 @@ class AlertBroadcast:
                     results[endpoint] = outcome
                 else:
                     errors[endpoint] = outcome
+                    self._add_endpoints(reload_endpoints())
                 result = merge_results(list(results.values())) if results else None
-                are_all_tried = results.keys() | errors.keys() == set(endpoints)
+                are_all_tried = results.keys() | errors.keys() == self._endpoints
                 if result and (are_all_tried or (result.state and not result.unconfirmed_slots)):
                     return result
                 if are_all_tried and (refusal := next(filter(_is_refusal, errors.values()), None)):
@@ -64,6 +67,12 @@ class AlertBroadcast:
                     raise OutcomeUnknownError("; ".join(dict.fromkeys(map(str, errors.values()))))
         finally:
             self._finished.set()
+
+    def _add_endpoints(self, endpoints: list[str]) -> None:
+        for endpoint in endpoints:
+            if endpoint not in self._endpoints:
+                self._endpoints.add(endpoint)
+                threading.Thread(target=self._retry_endpoint, args=[endpoint], daemon=True).start()
 
     def _retry_endpoint(self, endpoint: str) -> None:
         probe_timeout_s = INITIAL_PROBE_TIMEOUT_S
@@ -146,6 +155,8 @@ class AlertMethods(ClientBase):
     def _broadcast_alert(self, path: str, parameters: dict[str, object], content: bytes, remedy: str) -> AlertResult:
         broadcast = AlertBroadcast(self._send_request, path, parameters, content)
         try:
-            return broadcast.send_to_all(self._endpoints, _ALERT_TIMEOUT_FACTOR * self.failover_timeout_s)
+            return broadcast.send_to_all(
+                self._endpoints, self._reload_endpoints, _ALERT_TIMEOUT_FACTOR * self.failover_timeout_s
+            )
         except OutcomeUnknownError as error:
             raise OutcomeUnknownError(f"no slot is known to capture the alert: {error}. {remedy}") from error

@@ -4,10 +4,11 @@ A server that has lost power does not close its connections, and a command may l
 response is not judged by a timeout: while it waits, the client probes that server, and leaves when a probe fails.
 """
 
+import contextlib
 import ssl
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Future, wait
 from functools import cache, partial
 from pathlib import Path
@@ -30,7 +31,7 @@ from runctl.api.errors import (
 )
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, TRY_NEXT_HEADER, CommandRequest, RequestModel
 from runctl.client.probes import SharedProbe
-from runctl.client.settings import ClientSettings, load_client_settings
+from runctl.client.settings import ClientSettings, load_client_settings, resolve_settings_path
 from runctl.client.tls_socket import BatchingTlsSocket
 
 CommandT = TypeVar("CommandT", bound=CommandRequest)
@@ -61,7 +62,15 @@ def build_command(request_type: type[CommandT], request_id: str | None, **fields
 class ClientBase:
     """Safe to share between threads."""
 
-    def __init__(self, settings: ClientSettings, *, failover_timeout_s: float = DEFAULT_FAILOVER_TIMEOUT_S) -> None:
+    def __init__(
+        self,
+        settings: ClientSettings,
+        *,
+        failover_timeout_s: float = DEFAULT_FAILOVER_TIMEOUT_S,
+        settings_path: Path | None = None,
+    ) -> None:
+        """When endpoints fail, the client also tries those that have since been added to `settings_path`."""
+        self._settings_path = settings_path
         self.settings = settings
         self.failover_timeout_s = failover_timeout_s
         try:
@@ -86,7 +95,7 @@ class ClientBase:
     @classmethod
     def from_file(cls, path: Path | str | None = None) -> Self:
         """Use the client configuration `path`, or else the one that RUNCTL_CONFIG names."""
-        return cls(load_client_settings(path))
+        return cls(load_client_settings(path), settings_path=resolve_settings_path(path))
 
     def close(self) -> None:
         self._http.close()
@@ -154,8 +163,7 @@ class ClientBase:
         probe_timeout_s = INITIAL_PROBE_TIMEOUT_S
         deadline = float("inf")
         while time.monotonic() < deadline:
-            first_index = self._preferred_index
-            for endpoint in self._endpoints[first_index:] + self._endpoints[:first_index]:
+            for endpoint in self._iterate_endpoints():
                 try:
                     response = self._send_request(endpoint, method, target, content, probe_timeout_s, timeout_s)
                 except httpx.TransportError as error:
@@ -187,6 +195,20 @@ class ClientBase:
             time.sleep(RETRY_INTERVAL_S)
         message = "; ".join(dict.fromkeys(failures.values()))
         raise OutcomeUnknownError(message) if may_have_applied else UnavailableError(message)
+
+    def _iterate_endpoints(self) -> Iterator[str]:
+        first_index = self._preferred_index
+        known = self._endpoints[first_index:] + self._endpoints[:first_index]
+        yield from known
+        yield from (endpoint for endpoint in self._reload_endpoints() if endpoint not in known)
+
+    def _reload_endpoints(self) -> list[str]:
+        """Return all endpoints. None is removed, because other threads may be using it."""
+        if self._settings_path and self._settings_path.is_file():
+            with contextlib.suppress(BadInputError):
+                listed = [endpoint.rstrip("/") for endpoint in load_client_settings(self._settings_path).endpoints]
+                self._endpoints += [endpoint for endpoint in listed if endpoint not in self._endpoints]
+        return list(self._endpoints)
 
     def _send_request(
         self,

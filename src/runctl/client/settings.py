@@ -41,14 +41,19 @@ def is_loopback_url(url: str) -> bool:
     return urlsplit(url).hostname in ("127.0.0.1", "localhost")
 
 
-def load_client_settings(path: Path | str | None = None) -> ClientSettings:
-    """Read `path`, or else the file that RUNCTL_CONFIG names."""
+def resolve_settings_path(path: Path | str | None = None) -> Path:
     path = path or os.environ.get(CONFIG_VARIABLE)
     if not path:
         raise BadInputError(
             f"no client configuration: pass --config FILE or set {CONFIG_VARIABLE}. "
             "`runctl sim up` and `runctl init` write one, named client.yaml"
         )
+    return Path(path)
+
+
+def load_client_settings(path: Path | str | None = None) -> ClientSettings:
+    """Read `path`, or else the file that RUNCTL_CONFIG names."""
+    path = resolve_settings_path(path)
     try:
         with open(path, "rb") as file:
             content = file.read(_MAX_FILE_BYTES + 1)

@@ -34,7 +34,7 @@ def follow_slots(
     from msgspec.structs import replace
 
     from runctl.client.replicas import ReplicaMethods
-    from runctl.client.settings import load_client_settings
+    from runctl.client.settings import load_client_settings, resolve_settings_path
     from runctl.sdk.allocator import use_one_malloc_arena
     from runctl.sdk.slot_follower import SlotFollower
 
@@ -43,4 +43,5 @@ def follow_slots(
     # Each replica prefers another API server, which spreads the data over them.
     first = replica_index % len(settings.endpoints)
     settings = replace(settings, endpoints=settings.endpoints[first:] + settings.endpoints[:first])
-    return SlotFollower(ReplicaMethods(settings), slots, stream, live=live, require_checkpoint=require_checkpoint)
+    client = ReplicaMethods(settings, settings_path=resolve_settings_path())
+    return SlotFollower(client, slots, stream, live=live, require_checkpoint=require_checkpoint)

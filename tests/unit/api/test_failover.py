@@ -7,11 +7,12 @@ import ssl
 import threading
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api.errors import BadInputError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.events import AddNoteRequest, LogbookNote
 from runctl.client.client import Client
-from runctl.client.settings import ClientSettings
+from runctl.client.settings import ClientSettings, write_client_settings
 from runctl.node.credentials import API_IDENTITY_FILE, CA_BUNDLE_FILE, generate_credentials
 from runctl.protocol.queries import RebalanceSlots, SlotMoveList
 
@@ -110,3 +111,11 @@ def test_retry_with_a_token_that_was_revoked_meanwhile_has_an_unknown_outcome(ap
     api.store.lost_reply_count = 1
     with pytest.raises(OutcomeUnknownError, match="was revoked"):
         client.revoke_token("second")
+
+
+def test_client_finds_an_endpoint_that_was_added_to_its_file(api, refusing_endpoint, tmp_path):
+    path = tmp_path / "moved.yaml"
+    write_client_settings(path, replace(api.client.settings, endpoints=[refusing_endpoint]))
+    with Client.from_file(path) as client:
+        write_client_settings(path, api.client.settings)
+        assert client.list_notes() == []
