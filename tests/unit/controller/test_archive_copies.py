@@ -81,6 +81,7 @@ class Surface:
             )
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)
+        self.reconciler.are_trims_known = self.reconciler.is_underground_readable = True
         self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work, mirror)
         self.assigner = TaskAssigner(pool, term=1)
         self.health = ArchiveHealth(store, membership, cells, pool, self.reconciler)

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
+from collections import Counter
 from dataclasses import dataclass, field
 
 from runctl.controller.run.cells import CellMonitor
@@ -24,6 +25,10 @@ _UNLIMITED_POLL_INTERVAL_S = 0.1
 _MAX_NAMES_PER_POLL = 50
 # Capture is behind if a fragment has waited this much longer than the flush interval.
 _MAX_CAPTURE_LAG_S = 0.5
+# A task is overdue after this time plus that of its largest possible file, or of four copies, at its rate limit.
+_MIN_TASK_TIMEOUT_S, _COPY_TIMEOUT_FACTOR = 5.0, 4
+# An archiver counts as slow for this long after it has had an overdue task.
+_SLOW_DURATION_S = 60.0
 
 
 @dataclass(eq=False)
@@ -44,6 +49,15 @@ class ArchiverView:
     delete_names: set[str] = field(default_factory=set)
     release_names: set[str] = field(default_factory=set)
     order_added: Signal = field(default_factory=Signal)
+    # Unlike `task`, these two outlast a failed poll.
+    timed_task: WriteTask | CopyTask | None = None
+    task_start_time: float = 0.0
+    is_task_overdue: bool = False
+    slow_end_time: float = 0.0
+
+    @property
+    def is_slow(self) -> bool:
+        return asyncio.get_running_loop().time() < self.slow_end_time
 
     @property
     def free_bytes(self) -> int:
@@ -53,13 +67,22 @@ class ArchiverView:
     def has_failed_recently(self) -> bool:
         return bool(self.report and self.report.error)
 
+    def mark_slow(self) -> None:
+        self.slow_end_time = asyncio.get_running_loop().time() + _SLOW_DURATION_S
+
     def has_intact_copy(self, file: ArchiveFile) -> bool:
         copy = self.copies.get(file.name)
         is_published = copy is not None and copy.state is CopyState.PUBLISHED and copy.file.sha256 == file.sha256
         return is_published and file.name not in self.delete_names
 
+    def set_task(self, task: WriteTask | CopyTask | None) -> None:
+        if task != self.timed_task:
+            self.task_start_time, self.is_task_overdue = asyncio.get_running_loop().time(), False
+        self.task = self.timed_task = task
+
     def assign_task(self, task: WriteTask | CopyTask) -> None:
-        self.task, self.is_task_sent = task, False
+        self.set_task(task)
+        self.is_task_sent = False
         self.order_added.notify()
 
     def add_order(self, names: set[str], name: str) -> None:
@@ -82,6 +105,8 @@ class ArchiverPool:
         self._session_numbers = itertools.count()
         self.views: dict[str, ArchiverView] = {}
         self.changed = Signal()
+        # For each file that lacks a copy, the number of CopyTasks that it has had.
+        self.copy_attempt_counts: Counter[str] = Counter()
         # The limit for all archivers together.
         self.max_bytes_per_s = 1e6
         # The limit of an archiver that runs a CopyTask is at least this.
@@ -99,6 +124,31 @@ class ArchiverPool:
     def has_all_inventories(self) -> bool:
         members = self.list_members()
         return all(member.node.name in self.views and self.views[member.node.name].report for member in members)
+
+    def list_available_views(self) -> list[ArchiverView]:
+        """Return the archivers that may get tasks."""
+        return [view for view in self.views.values() if view.is_current and not view.is_draining]
+
+    def mark_overdue_tasks(self) -> None:
+        now = asyncio.get_running_loop().time()
+        for view in self.views.values():
+            if task := view.task:
+                byte_count = (
+                    task.max_bytes if isinstance(task, WriteTask) else _COPY_TIMEOUT_FACTOR * task.file.size_bytes
+                )
+                if now - view.task_start_time > _MIN_TASK_TIMEOUT_S + byte_count / self._compute_task_rate():
+                    view.is_task_overdue = True
+                    view.mark_slow()
+
+    def list_awaited_tasks(self) -> list[WriteTask | CopyTask]:
+        """Return the running tasks whose work is not given to another archiver as well.
+
+        A trim stops at the first tick that lacks its copies, so one slow disk would stop all trims. But if too few
+        archivers are fast, the cause is a common one, and repeated work would only add to it.
+        """
+        fast_count = sum(not view.is_slow for view in self.list_available_views())
+        can_repeat = fast_count >= self._membership.spec.replica_count
+        return [view.task for view in self.views.values() if view.task and not (view.is_task_overdue and can_repeat)]
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -158,7 +208,7 @@ class ArchiverPool:
                 self.changed.notify()
             view.copies, view.report, view.is_current = copies, report, True
             if view.is_task_sent:
-                view.task = report.running_task
+                view.set_task(report.running_task)
             if not (view.task or view.delete_names or view.release_names):
                 await view.order_added.wait(SCAN_INTERVAL_S)
 
@@ -171,15 +221,17 @@ class ArchiverPool:
         ages_s = [summary.max_unsaved_age_s for summary in self._cells.list_current_summaries().values()]
         return sum(age_s is not None and age_s <= max_age_s for age_s in ages_s) == len(self._membership.spec.cells)
 
+    def _compute_task_rate(self) -> float:
+        return self.max_bytes_per_s / max(1, sum(view.task is not None for view in self.views.values()))
+
     def _build_poll(self, view: ArchiverView, session: str) -> PollArchiver:
-        busy_count = sum(other.task is not None for other in self.views.values())
         min_bytes_per_s = self.min_copy_bytes_per_s if isinstance(view.task, CopyTask) else 0.0
         interval_s = SCAN_INTERVAL_S
         if view.task and view.task.dump_numbers and self._can_lift_rate_limit():
             min_bytes_per_s, interval_s = math.inf, _UNLIMITED_POLL_INTERVAL_S
         return PollArchiver(
             session=session,
-            max_bytes_per_s=max(min_bytes_per_s, self.max_bytes_per_s / max(1, busy_count)),
+            max_bytes_per_s=max(min_bytes_per_s, self._compute_task_rate()),
             disk_capacity_bytes=view.member.node.server.disk_capacity_bytes,
             task_wait_s=0.0 if view.publish_names else interval_s,
             task=None if view.is_task_sent else view.task,

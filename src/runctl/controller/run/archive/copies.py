@@ -24,6 +24,10 @@ from runctl.protocol.archive import CopyState
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
 ABSENCE_TOLERANCE_S = 300.0
+# The same for a file that holds up trims.
+_UNTRIMMED_ABSENCE_TOLERANCE_S = 10.0
+# An untrimmed file whose only copy has failed as a source this often is archived again.
+_MAX_COPY_ATTEMPTS = 3
 _FILES_PER_STEP = 50
 
 
@@ -36,6 +40,10 @@ class CopyReconciler:
 
     def __post_init__(self) -> None:
         self.trimmed_ticks: dict[LogId, Tick] = {}
+        # False while a cell has not confirmed that etcd has all its trims, which a rollback would have lowered.
+        self.are_trims_known = False
+        # Whether every cell has also confirmed that all its untrimmed ticks have a readable copy.
+        self.is_underground_readable = False
         # The stored files that need another copy.
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
@@ -53,9 +61,9 @@ class CopyReconciler:
         # A drained server may be switched off at any time, so a trim must not leave the only copies on such servers.
         return len(holders) >= self._membership.spec.replica_count and not all(view.is_draining for view in holders)
 
-    def has_no_usable_copy(self, file: ArchiveFile) -> bool:
+    def has_no_usable_copy(self, file: ArchiveFile, tolerance_s: float = ABSENCE_TOLERANCE_S) -> bool:
         views = self._pool.views.values()
-        for view in filter(_is_expected_back, views):
+        for view in (view for view in views if _is_expected_back(view, tolerance_s)):
             copy = view.copies.get(file.name)
             if view.report is None or view.has_intact_copy(file) or (copy and copy.state is CopyState.STAGED):
                 return False
@@ -79,6 +87,8 @@ class CopyReconciler:
             if index % _FILES_PER_STEP == 0:
                 await asyncio.sleep(0)
         self.underreplicated_files = underreplicated_files
+        for name in self._pool.copy_attempt_counts.keys() - {file.name for file in underreplicated_files}:
+            del self._pool.copy_attempt_counts[name]
         self.at_risk_files = list(filter(self._is_at_risk, underreplicated_files))
 
     def _is_at_risk(self, file: ArchiveFile) -> bool:
@@ -114,7 +124,7 @@ class CopyReconciler:
             may_be_trimmed = len(self._pool.list_holders(file)) >= self._membership.spec.replica_count
             # The underground copies are relied on only if no archiver can take the file.
             can_be_copied = any(other.free_bytes >= file.size_bytes for other in remaining)
-            return can_be_copied or may_be_trimmed or self.is_partly_trimmed(file)
+            return can_be_copied or may_be_trimmed or self.is_partly_trimmed(file) or not self.is_underground_readable
 
         # A silent archiver may have gained a copy of any file since its last inventory.
         files = self._catalogue.files
@@ -154,15 +164,38 @@ class CopyReconciler:
         self._catalogue.unsettled_names.add(file.name)
         for view in staged:
             view.add_order(view.publish_names, file.name)
-        return len(staged) + sum(map(_is_expected_back, intact)) < replica_count
+        is_untrimmed = file.name in self._catalogue.untrimmed_files
+        tolerance_s = _UNTRIMMED_ABSENCE_TOLERANCE_S if is_untrimmed else ABSENCE_TOLERANCE_S
+        # An archiver whose disk hangs in a publication stays current until its poll times out.
+        staged_count = sum(_measure_silence(view) < tolerance_s for view in staged)
+        return staged_count + sum(_is_expected_back(view, tolerance_s) for view in intact) < replica_count
 
     async def _withdraw_if_lost(self, file: ArchiveFile) -> bool:
         """Have the ticks of a file that has no copy archived again, if the storage nodes still hold them all."""
-        if not self.has_no_usable_copy(file) or self.is_partly_trimmed(file):
+        if file.name not in self._catalogue.untrimmed_files or not self.are_trims_known:
+            return False
+        if not self._should_archive_again(file) or self.is_partly_trimmed(file):
             return False
         await self._catalogue.commit_files({file.name: replace(file, state=FileState.WITHDRAWN)})
-        self._store.record_event("file_withdrawn", f"{file.name} has no intact copy, so its data is archived again")
+        # Otherwise the archiver from which the file could not be copied might also write its replacement.
+        for view in self._pool.list_holders(file):
+            view.mark_slow()
+        self._store.record_event("file_withdrawn", f"{file.name} has no usable copy, so its data is archived again")
         return True
+
+    def _should_archive_again(self, file: ArchiveFile) -> bool:
+        pool = self._pool
+        if not self.is_underground_readable:
+            # A withdrawn file is deleted, and a copy that is merely unreachable may be the last one of some ticks.
+            copies = [view.copies[file.name] for view in pool.views.values() if file.name in view.copies]
+            is_absent = all(view.is_current for view in pool.views.values()) and not copies
+            return is_absent and self.has_no_usable_copy(file)
+        targets = [view for view in pool.list_available_views() if not view.has_intact_copy(file)]
+        if sum(view.free_bytes >= file.size_bytes for view in targets) < self._membership.spec.replica_count:
+            return self.has_no_usable_copy(file)
+        # The other archivers can protect the ticks by themselves, so the trims need not wait for the holder.
+        is_uncopyable = pool.copy_attempt_counts[file.name] > _MAX_COPY_ATTEMPTS and len(pool.list_holders(file)) == 1
+        return is_uncopyable or self.has_no_usable_copy(file, _UNTRIMMED_ABSENCE_TOLERANCE_S)
 
     async def _remove_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> None:
         is_released = file.state is FileState.RELEASED
@@ -179,5 +212,9 @@ class CopyReconciler:
         self.trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
 
 
-def _is_expected_back(view: ArchiverView) -> bool:
-    return view.is_current or asyncio.get_running_loop().time() - view.last_heartbeat_time < ABSENCE_TOLERANCE_S
+def _measure_silence(view: ArchiverView) -> float:
+    return asyncio.get_running_loop().time() - view.last_heartbeat_time
+
+
+def _is_expected_back(view: ArchiverView, tolerance_s: float = ABSENCE_TOLERANCE_S) -> bool:
+    return view.is_current or _measure_silence(view) < tolerance_s

@@ -32,6 +32,7 @@ from runctl.etcd.keys import DIRECTIVES, TRIMS
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
+from runctl.model.alarms import ISOLATION_KEY
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import CellId, NodeKind, Stream
 from runctl.model.slot_ranges import SlotRanges, expand_slots
@@ -57,6 +58,8 @@ _RATE_FACTOR, _MIN_BYTES_PER_S = 1.5, 50e6
 _DUMP_RATE_FACTOR, _DUMP_MIN_BYTES_PER_S = 0.05, 5e6
 # Each archiver's copy rate while files are at risk. A copy uses neither the storage nodes nor the surface link.
 _REPAIR_BYTES_PER_S = 500e6
+# With these conditions, a cell cannot confirm that its storage nodes hold every untrimmed tick.
+_UNREADABLE_KEYS = ("storage_unreadable", ISOLATION_KEY)
 _LOW_SPACE_STATES = (DiskState.FILLING, DiskState.RESERVE, DiskState.FULL)
 
 
@@ -103,6 +106,8 @@ class ArchiveReconciler:
             ):
                 async with self._catalogue.lock:
                     await self._history.refresh_spans()
+                    self._assess_underground()
+                    self._pool.mark_overdue_tasks()
                     await self.copies.reconcile_copies()
                     await self._losses.reconcile_losses()
                     # A plan has only each log's next file. With an old one, a run would overtake a dump.
@@ -114,6 +119,13 @@ class ArchiveReconciler:
                     self._assigner.assign_tasks(
                         self.copies.underreplicated_files, self.copies.at_risk_files, self._compute_file_bytes()
                     )
+
+    def _assess_underground(self) -> None:
+        summaries = [self._cells.find_decisive_summary(cell, 0) for cell in self._cells.list_current_summaries()]
+        complete = [summary for summary in summaries if summary and not summary.is_rebuilding]
+        keys = {condition.key for summary in complete for condition in summary.conditions}
+        self.copies.are_trims_known = len(complete) == len(self._cells.cell_ids)
+        self.copies.is_underground_readable = self.copies.are_trims_known and keys.isdisjoint(_UNREADABLE_KEYS)
 
     async def _plan_files(self) -> dict[LogId, Tick]:
         """Have the cells plan the next files, and return the logs' new trimmed ticks."""
@@ -135,7 +147,7 @@ class ArchiveReconciler:
         catalogue, views = self._catalogue, self._pool.views.values()
         new_names = catalogue.unsettled_names - catalogue.files.keys()
         staged = [view.copies[name].file for name in new_names for view in views if name in view.copies]
-        tasks = [view.task for view in views if isinstance(view.task, WriteTask)]
+        tasks = [task for task in self._pool.list_awaited_tasks() if isinstance(task, WriteTask)]
         return PlanArchive(
             trims_revision=catalogue.get_trims_revision(),
             directives_revision=self._store.mirror.get_view(DIRECTIVES).get_revision(),

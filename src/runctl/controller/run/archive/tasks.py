@@ -37,8 +37,8 @@ class TaskAssigner:
     ) -> None:
         now = asyncio.get_running_loop().time()
         self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
-        idle = [view for view in self._pool.views.values() if view.is_current and not (view.task or view.is_draining)]
-        idle.sort(key=lambda view: (view.has_failed_recently, -view.free_bytes, view.member.node.name))
+        idle = [view for view in self._pool.list_available_views() if not view.task]
+        idle.sort(key=lambda view: (view.is_slow, view.has_failed_recently, -view.free_bytes, view.member.node.name))
         work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
         at_risk_names = {file.name for file in at_risk_files}
         work.sort(key=lambda file: self._compute_sort_key(file, at_risk_names))
@@ -91,9 +91,16 @@ class TaskAssigner:
             and (file.name not in view.copies or view.copies[file.name].state is CopyState.DAMAGED)
         ]
         sources = [view for view in self._pool.list_holders(file) if view.is_current] if targets else []
-        if not sources or any(view.task and view.task.name == file.name for view in self._pool.views.values()):
+        if not sources or any(task.name == file.name for task in self._pool.list_awaited_tasks()):
             return None
         racks = {view.member.node.server.rack for view in sources}
-        target = min(targets, key=lambda view: (view.has_failed_recently, view.member.node.server.rack in racks))
-        target.assign_task(CopyTask(file, sources[0].member.node.address))
+
+        def rank_target(view: ArchiverView) -> tuple[bool, bool, bool]:
+            return view.is_slow, view.has_failed_recently, view.member.node.server.rack in racks
+
+        target = min(targets, key=rank_target)
+        # The sources take turns, because the previous one may be the cause of a failure.
+        source = sources[self._pool.copy_attempt_counts[file.name] % len(sources)]
+        self._pool.copy_attempt_counts[file.name] += 1
+        target.assign_task(CopyTask(file, source.member.node.address))
         return target
