@@ -120,6 +120,7 @@ class Agent:
             self._dumps.adopt_dump(dump)
         router = Router()
         router.add(ReadOutput, self._read_output)
+        router.add(GetCachedSpec, self._get_cached_spec)
         router.add(CheckCredentials, self._credentials.check_credentials)
         self._relay.add_handlers(router)
         self._handle_signals()

@@ -36,6 +36,7 @@ from runctl.etcd.members import (
     change_membership,
     fetch_member_ids,
     fetch_member_reports,
+    fetch_newer_specs,
     find_member,
     is_member_working,
     lacks_running_voters,
@@ -117,6 +118,17 @@ class EtcdSupervisor:
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                     await asyncio.to_thread(self._process.resolve_binary)
 
+    async def follow_agents(self) -> None:
+        """An agent stops a removed member at once. If the quorum fails just then, only agents know the new members."""
+        controller_servers = [node.server for node in self._context.spec.list_controllers()]
+        with closing(PeerPool(self._context.network)) as peers:
+            while True:
+                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                if self._report.state is MemberState.WAITING and not self._store.monitor.route:
+                    servers = {server.name: server for server in (*controller_servers, *self._report.member_servers)}
+                    for spec in await fetch_newer_specs(peers, servers.values(), self._report.spec_generation):
+                        self._adopt_members(spec.generation, list_member_servers(spec))
+
     async def _check_version(self, url: str) -> None:
         """Call this before a member or its data is removed: an etcd that cannot join would not replace them."""
         cluster_version = await self._store.rpc.fetch_cluster_version(url, DEFAULT_TIMEOUT_S)
@@ -124,6 +136,7 @@ class EtcdSupervisor:
             raise EtcdBinaryError(conflict)
 
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
+        self._adopt_members(request.spec_generation, request.member_servers)
         self._report.cluster_id = read_cluster_id(self._process.data_directory)
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
         # Only a rejoin needs the result. A cold start polls for reports, and the check could make them time out.
@@ -170,7 +183,7 @@ class EtcdSupervisor:
 
     async def _fetch_other_reports(self) -> list[MemberReport]:
         servers = [server for server in self._report.member_servers if server.name != self._server.name]
-        reports = await fetch_member_reports(self._peers, servers)
+        reports = await fetch_member_reports(self._peers, servers, sender=self._report)
         for report in reports:
             self._adopt_members(report.spec_generation, report.member_servers)
         return [report for report in reports if report.server in self._get_declared_peer_urls()]
@@ -423,7 +436,12 @@ class EtcdSupervisor:
 
 async def run_member(context: NodeContext, settings: EtcdSettings) -> None:
     async with open_store(context, PROBE_INTERVAL_S) as store:
-        await EtcdSupervisor(context, store, settings).run()
+        supervisor = EtcdSupervisor(context, store, settings)
+        agent_follower = asyncio.create_task(supervisor.follow_agents())
+        try:
+            await supervisor.run()
+        finally:
+            agent_follower.cancel()
 
 
 async def run_daemon(context: NodeContext) -> None:

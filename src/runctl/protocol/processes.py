@@ -81,7 +81,7 @@ class GetSpec(Request[PackedSpec]):
 
 
 class GetCachedSpec(Request[PackedSpec]):
-    """From any run controller to an agent. The reply is empty unless the agent's spec is above `known_generation`."""
+    """From a run controller or an etcd supervisor to an agent. The reply is empty unless its spec is newer."""
 
     known_generation: int
 

@@ -57,6 +57,9 @@ class MemberReport(Message, kw_only=True):
 class GetMemberReport(Request[MemberReport]):
     # Whether to update `has_stalled_peer_connection`, which takes about 20 ms.
     checks_connections: bool = True
+    # The sender's list of members. The receiver may not know the sender, and would then never ask it for that.
+    spec_generation: int = 0
+    member_servers: list[ServerSpec] = []
 
 
 class SkipAbsentMembers(Request[Done]):

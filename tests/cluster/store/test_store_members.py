@@ -19,7 +19,10 @@ from runctl.etcd.rpc import StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
 from runctl.etcd.wal import ENTRY_RECORD_PREFIX, FRAME_HEADER, _iterate_records, read_cluster_id, read_log_position
 from runctl.node.credentials import RotationPhase, rotate_credentials
+from runctl.node.spec_codec import pack_spec
+from runctl.protocol.processes import PackedSpec
 from runctl.protocol.store_members import MemberState, RaftPosition, SkipAbsentMembers
+from runctl.transport.connection import Router
 from runctl.transport.peers import PeerPool
 from tests.support.etcd_cluster import (
     WAIT_TIMEOUT_S,
@@ -199,6 +202,26 @@ def test_members_follow_the_declared_roles(etcd):
         await poll_until(lambda: store.list_voting_servers() == ["s3", "s4", "s5"])
         etcd.kill_members("s3")
         assert SPEC.decode(await read_value(store, SPEC.build_key())) == etcd.spec
+
+
+@pytest.mark.parametrize("source", ["new_member", "agent"])
+def test_restarted_member_learns_of_a_replacement_without_a_quorum(etcd, source):
+    @run_with_store(etcd)
+    async def check_quorum(store):
+        await put_value(store, "/key", b"acknowledged")
+        etcd.kill_members("s1", "s3")
+        etcd.start_members("s1")
+        await wait_until_blocked(etcd, ["s1"], "s3")
+        agent_address = etcd.spec.nodes_by_name["agent-s3"].address
+        etcd.declare_members(["s1", "s2", "s4"])
+        if source == "agent":
+            router = Router()
+            router.handle_unrouted = lambda *_: PackedSpec(pack_spec(etcd.spec))
+            with closing(await etcd.build_context().network.listen(agent_address, router)):
+                await wait_until_blocked(etcd, ["s1"], "s4")
+        etcd.start_members("s4")
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"acknowledged"
 
 
 def test_new_member_removes_a_stopped_undeclared_voter_before_it_votes(etcd):
