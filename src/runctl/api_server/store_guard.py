@@ -1,18 +1,27 @@
-"""Keeps the API from changing the control record of a store that is older than the cluster.
+"""Keeps the API from changing a store that is older than the cluster.
 
-Whenever contact with etcd was lost, the record is compared with what the active controller has seen. Until it passes,
-run commands are refused, and alerts take the direct path to the agents and are numbered later.
+Whenever contact with etcd was lost, the store is compared with what the active controller has seen. Until it passes,
+commands and restores are refused, and alerts take the direct path to the agents and are numbered later.
 """
 
 import asyncio
 import contextlib
 
+import msgspec
+
 from runctl.api_server.context import ApiContext
+from runctl.etcd.keys import SPEC
 from runctl.etcd.store import STORE_PROBE_INTERVAL_S, StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import ControlRecord
 from runctl.protocol.membership import GetMarks
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
+
+
+class _SpecHeader(msgspec.Struct):
+    """Decoding a whole spec would delay an alert."""
+
+    generation: int = 0
 
 
 class StoreGuard:
@@ -37,11 +46,13 @@ class StoreGuard:
             marks = (await context.controller.call(GetMarks())).marks
         except TransportError as error:
             raise StoreUnavailableError(f"no controller has confirmed that it is current: {error}") from error
-        control = (await context.read_record(CONTROL))[0] or ControlRecord()
+        control_entry, spec_entry = (await context.store.get_keys([CONTROL.prefix, SPEC.prefix])).entries
+        control = CONTROL.decode(control_entry.value) if control_entry.value else ControlRecord()
         if (
             control.last_run_number < marks.run_number
             or control.last_dump_number < marks.dump_number
             or control.schedule_version < marks.schedule_version
+            or msgspec.json.decode(spec_entry.value or b"{}", type=_SpecHeader).generation < marks.spec_generation
         ):
             raise StoreUnavailableError("it is older than the cluster, and is being recovered")
         self._verified_discontinuity_count = discontinuity_count

@@ -24,11 +24,15 @@ def read_table(api, table):
     return [table.decode(item.value) for key, item in sorted(api.store.entries.items()) if key.startswith(table.prefix)]
 
 
-def erase_store(api):
-    async def restore_empty_snapshot():
-        api.store.restore_snapshot(Snapshot([], 1))
+def roll_back_store(api, snapshot):
+    async def restore_snapshot():
+        api.store.restore_snapshot(snapshot)
 
-    api.run_coroutine(restore_empty_snapshot())
+    api.run_coroutine(restore_snapshot())
+
+
+def erase_store(api):
+    roll_back_store(api, Snapshot([], 1))
 
 
 @pytest.fixture
@@ -137,3 +141,29 @@ def test_older_store_gives_out_no_number(api):
         client.start_run()
     assert client.send_alert().number is None
     assert read_table(api, CONTROL) == read_table(api, DUMPS) == []
+
+
+@pytest.mark.parametrize("is_wiped", [True, False])
+def test_restore_waits_for_the_recovery_of_an_older_store(api, backup_path, is_wiped):
+    snapshot = Snapshot([], 1) if is_wiped else api.store.take_snapshot()
+    assert api.client.send_alert().number == 1
+    api.client.back_up_store(backup_path)
+    api.marks = HighWaterMarks(dump_number=1, spec_generation=1)
+    recovered_values = {key: entry.value for key, entry in api.store.entries.items()}
+    roll_back_store(api, snapshot)
+
+    with pytest.raises(ApiError, match="older than the cluster"):
+        api.create_client(failover_timeout_s=0).restore_store(backup_path)
+    assert read_table(api, CONTROL) == read_table(api, DUMPS) == []
+    put_values(api, recovered_values)
+    api.client.restore_store(backup_path)
+    assert [dump.is_closed for dump in read_table(api, DUMPS)] == [False]
+
+
+def test_restore_does_not_replace_a_configuration_that_only_the_daemons_remember(api, backup_path):
+    api.client.back_up_store(backup_path)
+    api.marks = HighWaterMarks(spec_generation=2)
+    erase_store(api)
+    with pytest.raises(ApiError, match="older than the cluster"):
+        api.create_client(failover_timeout_s=0).restore_store(backup_path)
+    assert not api.store.entries

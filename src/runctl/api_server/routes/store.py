@@ -90,12 +90,15 @@ async def restore_keys(context: Context, principal: ConfirmedExpert, request: Re
         records = decode_restored_values(migrate_backup(request.values))
     except (UnsupportedFormatError, ValueError) as error:
         raise BadInputError(str(error)) from error
+    guard = context.get_service(StoreGuard)
     for _ in range(MAX_ATTEMPT_COUNT):
+        # Before the recovery, an open run is absent from the store, and would be added as one that has ended.
+        await guard.verify_store()
         transaction = await plan_restore(context.store, records, request.tick)
         result = RestoreResult(restored_key_count=len(transaction.puts))
         if request.dry_run or not transaction.puts:
             return result
-        if (await context.mirror.commit(transaction)).outcome is Outcome.APPLIED:
+        if (await guard.commit_verified(transaction)).outcome is Outcome.APPLIED:
             await context.record_event(
                 principal.name, "store_restored", f"restored {format_count(len(transaction.puts), 'key')} from a backup"
             )
