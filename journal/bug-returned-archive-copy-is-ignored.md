@@ -11,6 +11,8 @@ in the inventory. The copy counts at once if its modification time is the verifi
 
 - A failed sync after the rename of a staged copy had the same effect: the repeated order found no staged file, and deleted the manifest of the
   published one. The state now follows the rename.
+- A data file whose manifest is malformed, or was deleted by 0.3.0, was invisible. The controller now sends the catalogue entry of each file without a copy,
+  in `missing_files`, and the archiver checks a data file of that name against it.
 - A manifest that stays could vouch for a partial replacement after a crash, so a start checks the SHA-256 of staged files.
 
 **Test.** `test_vanished_copy_is_checked_when_it_returns` and the two after it, in `tests/unit/archive/test_scrub.py`.

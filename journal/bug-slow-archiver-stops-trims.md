@@ -17,7 +17,7 @@ Three other ways to hold up trims were found by reading:
 - A holder that answers polls but cannot serve its file was tried for ever. Sources now take turns, and an only copy is given up after three attempts.
 
 Giving a file up deletes it, and relied on the trimmed ticks in etcd alone. Those are too low after a rollback, and say nothing of destroyed storage
-nodes. It now needs every cell's statement that it is not rebuilding and that its data is readable, unless every archiver has reported the file as absent.
+nodes. It now needs every cell's statement that it is not rebuilding and that its data is readable, unless every archiver has reported the file as absent or damaged.
 
 **Test.** `tests/cluster/archive/test_slow_archiver.py`, `tests/unit/controller/test_archive_stalls.py`.
 

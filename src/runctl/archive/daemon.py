@@ -58,6 +58,11 @@ class Archiver:
                 except OSError as error:
                     # The copy stays in the inventory, and must not keep the other orders from freeing space.
                     self._record_error(f"cannot delete {name}: {error}")
+            for file in poll.missing_files:
+                try:
+                    await repository.restore_manifest(file)
+                except OSError as error:
+                    self._record_error(f"cannot restore the manifest of {file.name}: {error}")
             for name in poll.publish_names:
                 await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
             if self._runner:

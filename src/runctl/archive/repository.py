@@ -75,7 +75,7 @@ class FileRepository:
         # The copies that were added, changed or removed since the controller was last told.
         self.changed_names: set[str] = set()
         # For each copy that is not staged, its modification time when its state was last established. The entry of a
-        # vanished copy stays.
+        # vanished copy stays if it was intact.
         self.verified_modification_times: dict[str, int | None] = {}
         # Why each of these copies could not be checked. Such a copy is neither relied on nor renamed as damaged.
         self.read_errors: dict[str, str] = {}
@@ -112,7 +112,7 @@ class FileRepository:
     def describe_copy(self, name: str) -> FileCopy | None:
         """Return the copy as it is reported to the controller."""
         copy, read_error = self.copies.get(name), self.read_errors.get(name)
-        return FileCopy(copy.file, CopyState.DAMAGED) if copy and read_error else copy
+        return FileCopy(copy.file, CopyState.DAMAGED, read_error) if copy and read_error else copy
 
     def set_read_error(self, name: str, read_error: str) -> None:
         if self.read_errors.get(name) != read_error:
@@ -152,7 +152,7 @@ class FileRepository:
             try:
                 await asyncio.to_thread(os.replace, self.get_path(name, old_state), self.get_path(name, new_state))
             except FileNotFoundError:
-                self._set_copy(name, None)
+                self.forget_vanished_copy(name)
             else:
                 # The file has its new name even if the sync fails.
                 self._set_copy(name, FileCopy(copy.file, new_state))
@@ -168,6 +168,8 @@ class FileRepository:
         self.verified_modification_times[name] = modification_time
 
     def forget_vanished_copy(self, name: str) -> None:
+        if self.get_published_file(name) is None or name in self.read_errors:
+            self.verified_modification_times.pop(name, None)
         self._set_copy(name, None)
 
     async def load_returned_copies(self) -> None:
@@ -179,6 +181,14 @@ class FileRepository:
                 self._set_copy(name, copy)
                 if not is_unchanged:
                     self.set_read_error(name, "it has returned, and has not been checked yet")
+
+    async def restore_manifest(self, file: ArchiveFile) -> None:
+        """Describe a data file whose manifest is missing or malformed by its catalogue entry, `file`."""
+        async with self._lock:
+            if file.name not in self.copies:
+                copy = await asyncio.to_thread(self._find_copy, file)
+                if copy and copy.state is not CopyState.STAGED:
+                    await asyncio.to_thread(self._write_manifest, file)
 
     async def delete_copy(self, name: str, *, is_released: bool) -> None:
         async with self._lock:

@@ -30,6 +30,8 @@ class CopyState(StrEnum):
 class FileCopy(Struct, frozen=True, array_like=True):
     file: ArchiveFile
     state: CopyState
+    # If it is set, the copy is DAMAGED only in that it could not be checked. Its content may be intact.
+    read_error: str = ""
 
 
 class WriteTask(Struct, frozen=True, kw_only=True, tag=True):
@@ -82,6 +84,8 @@ class PollArchiver(Request[ArchiverReport], kw_only=True):
     publish_names: list[str] = []
     delete_names: list[str] = []
     release_names: list[str] = []
+    # Files that have no intact copy. The archiver may hold the data file of one without its manifest.
+    missing_files: list[ArchiveFile] = []
 
 
 class FileBytes(Message):

@@ -128,3 +128,30 @@ async def test_partial_replacement_of_a_vanished_copy_is_not_staged_after_a_cras
     repository.get_path(NAME).unlink()
     repository.get_path(NAME, CopyState.STAGED).write_bytes(b"partial")
     assert not open_repository(tmp_path).copies
+
+
+@pytest.mark.parametrize("expected_state", [CopyState.PUBLISHED, CopyState.DAMAGED])
+@run_in_loop
+async def test_data_file_without_a_manifest_is_checked_against_the_catalogue(tmp_path, expected_state):
+    repository, _ = await serve_published_file(tmp_path)
+    file = repository.copies[NAME].file
+    (tmp_path / "manifests" / f"{NAME}.json").write_text("{")
+    if expected_state is CopyState.DAMAGED:
+        corrupt_payload(repository.get_path(NAME))
+    repository = open_repository(tmp_path)
+    report = await Archiver(repository, None).handle_poll(None, build_poll(missing_files=[file]))
+    assert not report.changes
+    await scrub_until_reported(repository, expected_state)
+    await Scrubber(repository).start_check(NAME)
+    assert repository.get_path(NAME, expected_state).exists()
+
+
+@run_in_loop
+async def test_damaged_copy_does_not_become_intact_by_a_rename(tmp_path):
+    repository, _ = await serve_published_file(tmp_path)
+    corrupt_payload(repository.get_path(NAME))
+    await Scrubber(repository).start_check(NAME)
+    repository.get_path(NAME, CopyState.DAMAGED).rename(repository.get_path(NAME))
+    await Scrubber(repository).start_check(NAME)
+    await repository.load_returned_copies()
+    assert await fetch_reported_state(repository) is CopyState.DAMAGED

@@ -366,3 +366,14 @@ async def test_backlog_of_a_cell_that_no_longer_reports_is_kept():
     health.set_backlog(1, 5000, to_ticks(86400))
     health.set_backlog(0, 0, 0)
     assert [condition.key for condition in health.list_conditions()] == ["archive_backlog"]
+
+
+@run_in_loop
+async def test_file_with_an_unreadable_copy_is_not_called_lost():
+    surface = await create_surface_with_trimmed_file()
+    surface.views[1].copies[FILE.name] = FileCopy(FILE, CopyState.DAMAGED, "Permission denied")
+    await surface.report_copies(FILE, None)
+    [condition] = surface.health.list_conditions()
+    assert condition.key == "archive_copy_unreadable" and "on b, Permission denied" in condition.cause
+    assert surface.list_loss_reasons() == [GapReason.PENDING]
+    assert [list(view.missing_files) for view in surface.views] == [[FILE.name], [], [FILE.name]]

@@ -48,6 +48,8 @@ class ArchiverView:
     publish_names: set[str] = field(default_factory=set)
     delete_names: set[str] = field(default_factory=set)
     release_names: set[str] = field(default_factory=set)
+    # The files for the next polls' `missing_files`, oldest first.
+    missing_files: dict[str, ArchiveFile] = field(default_factory=dict)
     order_added: Signal = field(default_factory=Signal)
     # Unlike `task`, these two outlast a failed poll.
     timed_task: WriteTask | CopyTask | None = None
@@ -171,7 +173,7 @@ class ArchiverPool:
                 except TransportError as error:
                     logger.info("%s stopped answering: %s", view.member.node.name, error)
                 view.is_current, view.task, view.is_task_sent = False, None, True
-                for names in (view.publish_names, view.delete_names, view.release_names):
+                for names in (view.publish_names, view.delete_names, view.release_names, view.missing_files):
                     names.clear()
                 self._unsettled_names.update(view.copies)
             await asyncio.sleep(SCAN_INTERVAL_S)
@@ -192,6 +194,8 @@ class ArchiverPool:
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)
+            for file in poll.missing_files:
+                del view.missing_files[file.name]
             if report.is_reset:
                 copies, view.is_current = {}, False
             for name, copy in report.changes.items():
@@ -238,4 +242,5 @@ class ArchiverPool:
             publish_names=sorted(view.publish_names),
             delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],
             release_names=sorted(view.release_names)[:_MAX_NAMES_PER_POLL],
+            missing_files=list(itertools.islice(view.missing_files.values(), _MAX_NAMES_PER_POLL)),
         )

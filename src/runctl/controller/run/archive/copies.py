@@ -162,6 +162,9 @@ class CopyReconciler:
                     view.add_order(view.delete_names, file.name)
             return False
         self._catalogue.unsettled_names.add(file.name)
+        for view in () if intact or staged else self._pool.views.values():
+            if view.is_current and view not in holders:
+                view.missing_files[file.name] = file
         for view in staged:
             view.add_order(view.publish_names, file.name)
         is_untrimmed = file.name in self._catalogue.untrimmed_files
@@ -188,8 +191,10 @@ class CopyReconciler:
         if not self.is_underground_readable:
             # A withdrawn file is deleted, and a copy that is merely unreachable may be the last one of some ticks.
             copies = [view.copies[file.name] for view in pool.views.values() if file.name in view.copies]
-            is_absent = all(view.is_current for view in pool.views.values()) and not copies
-            return is_absent and self.has_no_usable_copy(file)
+            is_certain = all(view.is_current for view in pool.views.values()) and not any(
+                copy.read_error for copy in copies
+            )
+            return is_certain and self.has_no_usable_copy(file)
         targets = [view for view in pool.list_available_views() if not view.has_intact_copy(file)]
         if sum(view.free_bytes >= file.size_bytes for view in targets) < self._membership.spec.replica_count:
             return self.has_no_usable_copy(file)

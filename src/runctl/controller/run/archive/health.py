@@ -24,7 +24,7 @@ _BACKLOG_TOLERANCE_FILES = 5
 _FILLING_FREE_FRACTION = 0.15
 # Bounds the size of an alarm record.
 _MAX_SUBJECT_COUNT = 1000
-_INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing")
+_INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing", "archive_copy_unreadable")
 
 
 class _Backlog(NamedTuple):
@@ -126,7 +126,22 @@ class ArchiveHealth:
 
     def _list_missing_copies(self) -> Iterator[Condition]:
         files = self._copies.at_risk_files
-        lost_names = [file.name for file in files if not self._pool.list_holders(file)]
+        unheld_names = [file.name for file in files if not self._pool.list_holders(file)]
+        read_errors = {
+            name: f"on {view.member.node.server.name}, {copy.read_error}"
+            for name in unheld_names
+            for view in self._pool.views.values()
+            if (copy := view.copies.get(name)) and copy.read_error
+        }
+        if read_errors:
+            yield Condition(
+                key="archive_copy_unreadable",
+                health=Health.AT_RISK,
+                cause=f"no copy of {format_names(list(read_errors))} can be checked: {next(iter(read_errors.values()))}",
+                remedy="resolve that error, and do not release the files: their copies may be intact",
+                subjects=tuple(read_errors)[-_MAX_SUBJECT_COUNT:],
+            )
+        lost_names = [name for name in unheld_names if name not in read_errors]
         if lost_names:
             yield Condition(
                 key="archive_file_lost",
@@ -147,7 +162,7 @@ class ArchiveHealth:
                 remedy="restore the surface link, or those archivers",
                 subjects=tuple(servers),
             )
-        if missing_count := len(files) - len(lost_names) - unreachable_count:
+        if missing_count := len(files) - len(unheld_names) - unreachable_count:
             yield Condition(
                 key="archive_copy_missing",
                 health=Health.AT_RISK,
