@@ -43,6 +43,8 @@ class Archiver:
         self._session = ""
         self._task: WriteTask | CopyTask | None = None
         self._runner: asyncio.Task[None] | None = None
+        self._verifier: asyncio.Task[None] | None = None
+        self._verified_names: set[str] = set()
         self._error = ""
         self._error_expiry_time = 0.0
 
@@ -65,6 +67,9 @@ class Archiver:
                     self._record_error(f"cannot restore the manifest of {file.name}: {error}")
             for name in poll.publish_names:
                 await repository.change_state(name, CopyState.STAGED, CopyState.PUBLISHED)
+            if poll.verify_names and (self._verifier is None or self._verifier.done()):
+                names = [name for name in poll.verify_names if name not in self._verified_names]
+                self._verifier = asyncio.create_task(self._verify_copies(names))
             if self._runner:
                 await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
@@ -86,6 +91,11 @@ class Archiver:
             self._record_error(f"cannot write {task.name}: {error} ({type(error).__name__})")
         self._task = self._runner = None
 
+    async def _verify_copies(self, names: list[str]) -> None:
+        for name in names:
+            if await Scrubber(self._repository).check_copy(name, RateLimiter(self._limiter.bytes_per_s)):
+                self._verified_names.add(name)
+
     def _record_error(self, error: str) -> None:
         if error and error != self._error:
             logger.warning("%s", error)
@@ -100,6 +110,7 @@ class Archiver:
             repository.changed_names = set(repository.copies)
         names = list(islice(repository.changed_names, _MAX_CHANGES_PER_REPORT))
         repository.changed_names.difference_update(names)
+        verified_names, self._verified_names = [] if is_reset else sorted(self._verified_names), set()
         return ArchiverReport(
             is_reset=is_reset,
             changes={name: repository.describe_copy(name) for name in names},
@@ -110,6 +121,7 @@ class Archiver:
             capacity_bytes=capacity_bytes,
             used_bytes=repository.used_bytes,
             free_bytes=free_bytes,
+            verified_names=verified_names,
         )
 
 

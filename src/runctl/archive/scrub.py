@@ -31,11 +31,11 @@ class Scrubber:
     def start_check(self, name: str) -> asyncio.Task[bool]:
         """Check a suspect copy at full speed. The task's result says whether it is intact."""
         if name not in self._running_checks:
-            self._running_checks[name] = asyncio.create_task(self._check_copy(name, None))
+            self._running_checks[name] = asyncio.create_task(self.check_copy(name, None))
             self._running_checks[name].add_done_callback(lambda _: self._running_checks.pop(name))
         return self._running_checks[name]
 
-    async def _check_copy(self, name: str, limiter: RateLimiter | None) -> bool:
+    async def check_copy(self, name: str, limiter: RateLimiter | None) -> bool:
         repository = self._repository
         copy = repository.copies.get(name)
         if copy is None or copy.state is CopyState.STAGED:
@@ -72,7 +72,7 @@ class Scrubber:
         while True:
             # Damaged copies come first: a read can be wrong once, and runctl 0.3.0 renamed a copy after any error.
             for name in sorted(copies, key=lambda name: copies[name].state is not CopyState.DAMAGED):
-                await self._check_copy(name, limiter)
+                await self.check_copy(name, limiter)
             await asyncio.sleep(_SCRUB_INTERVAL_S)
 
     async def _retry_failed_checks(self) -> None:

@@ -70,6 +70,8 @@ class ArchiverReport(Message, kw_only=True):
     capacity_bytes: int
     used_bytes: int
     free_bytes: int
+    # The copies of `verify_names` that have proved intact since the previous report.
+    verified_names: list[str] = []
 
 
 class PollArchiver(Request[ArchiverReport], kw_only=True):
@@ -86,6 +88,8 @@ class PollArchiver(Request[ArchiverReport], kw_only=True):
     release_names: list[str] = []
     # Files that have no intact copy. The archiver may hold the data file of one without its manifest.
     missing_files: list[ArchiveFile] = []
+    # The copies to read and check now. It is ignored while the checks of an earlier poll run.
+    verify_names: list[str] = []
 
 
 class FileBytes(Message):

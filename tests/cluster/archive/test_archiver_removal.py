@@ -1,13 +1,15 @@
-"""The removal of an archiver that holds a run's only copies."""
+"""The removal of archivers and of surplus copies keeps a run's only intact copies."""
 
 import json
+import os
+from pathlib import Path
 
 import pytest
 
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.data import DataSelection
-from tests.cluster.archive.test_retention import wait_until_trimmed
-from tests.support.archive import wait_until_archived
+from tests.cluster.archive.test_retention import has_checksum, wait_until_trimmed
+from tests.support.archive import list_surface_paths, wait_until_archived
 from tests.support.controllers import format_targets, wait_for_active_controllers
 from tests.support.waiting import wait_until
 
@@ -48,3 +50,20 @@ def test_silent_archiver_can_be_removed_only_once_it_is_declared_lost(start_clus
     cluster.restore("site/surface")
     wait_until(lambda: not client.get_run(run.number).lost_ticks, 60)
     assert client.verify_data(DataSelection(run=run.number)).ok
+
+
+def test_lower_replica_count_keeps_an_intact_copy(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    cluster.client.start_run()
+    [file, *_] = wait_until_archived(cluster, cluster.client.stop_run().stop_tick)
+    wait_until_trimmed(cluster)
+    # The first archiver's copy is the one that stays. Decay changes no modification time.
+    paths = sorted(Path(copy.path) for copy in file.copies)
+    decayed_path, status = paths[0].with_name("decayed"), paths[0].stat()
+    decayed_path.write_bytes(bytes(file.size_bytes))
+    os.utime(decayed_path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    decayed_path.replace(paths[0])
+
+    cluster.apply_config(cluster.read_config() | {"replica_count": 1})
+    wait_until(lambda: len(list_surface_paths(cluster, f"{file.name}*")) == 1)
+    assert has_checksum(paths[1], file.sha256)

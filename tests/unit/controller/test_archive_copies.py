@@ -174,6 +174,11 @@ async def test_copy_of_a_silent_archiver_is_replaced_after_the_tolerance_and_the
     assert not any(view.delete_names for view in surface.views)
     surface.views[0].is_current = True
     await surface.report_copies(FILE)
+    for view in surface.views[:2]:
+        assert not any(view.delete_names for view in surface.views)
+        assert view.verify_names == {FILE.name}
+        view.verified_names.add(FILE.name)
+        await surface.reconciler.reconcile_copies()
     assert [len(view.delete_names) for view in surface.views] == [0, 0, 1]
 
 

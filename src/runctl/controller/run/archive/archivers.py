@@ -48,6 +48,9 @@ class ArchiverView:
     publish_names: set[str] = field(default_factory=set)
     delete_names: set[str] = field(default_factory=set)
     release_names: set[str] = field(default_factory=set)
+    # The copies that it is to check before another archiver's is deleted, and those that have passed that check.
+    verify_names: set[str] = field(default_factory=set)
+    verified_names: set[str] = field(default_factory=set)
     # The files for the next polls' `missing_files`, oldest first.
     missing_files: dict[str, ArchiveFile] = field(default_factory=dict)
     order_added: Signal = field(default_factory=Signal)
@@ -68,6 +71,10 @@ class ArchiverView:
     @property
     def has_failed_recently(self) -> bool:
         return bool(self.report and self.report.error)
+
+    def cancel_verification(self, name: str) -> None:
+        self.verify_names.discard(name)
+        self.verified_names.discard(name)
 
     def mark_slow(self) -> None:
         self.slow_end_time = asyncio.get_running_loop().time() + _SLOW_DURATION_S
@@ -153,8 +160,11 @@ class ArchiverPool:
         return [view.task for view in self.views.values() if view.task and not (view.is_task_overdue and can_repeat)]
 
     async def run(self) -> None:
+        replica_count = self._membership.spec.replica_count
         async with asyncio.TaskGroup() as group:
             while True:
+                if replica_count != (replica_count := self._membership.spec.replica_count):
+                    self._unsettled_names.update(*(view.copies for view in self.views.values()))
                 for member in self.list_members():
                     if member.node.name not in self.views:
                         view = self.views[member.node.name] = ArchiverView(member, asyncio.get_running_loop().time())
@@ -175,6 +185,7 @@ class ArchiverPool:
                 view.is_current, view.task, view.is_task_sent = False, None, True
                 for names in (view.publish_names, view.delete_names, view.release_names, view.missing_files):
                     names.clear()
+                view.verify_names, view.verified_names = set(), set()
                 self._unsettled_names.update(view.copies)
             await asyncio.sleep(SCAN_INTERVAL_S)
         del self.views[view.member.node.name]
@@ -194,6 +205,8 @@ class ArchiverPool:
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)
+            view.verified_names.update(view.verify_names.intersection(report.verified_names))
+            view.verify_names.difference_update(report.verified_names)
             for file in poll.missing_files:
                 del view.missing_files[file.name]
             if report.is_reset:
@@ -203,6 +216,7 @@ class ArchiverPool:
                     copies[name] = copy
                 else:
                     copies.pop(name, None)
+                view.cancel_verification(name)
             self._unsettled_names.update(report.changes)
             if report.has_more_changes:
                 continue
@@ -242,5 +256,6 @@ class ArchiverPool:
             publish_names=sorted(view.publish_names),
             delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],
             release_names=sorted(view.release_names)[:_MAX_NAMES_PER_POLL],
+            verify_names=sorted(view.verify_names)[:_MAX_NAMES_PER_POLL],
             missing_files=list(itertools.islice(view.missing_files.values(), _MAX_NAMES_PER_POLL)),
         )

@@ -156,10 +156,12 @@ class CopyReconciler:
         intact = [view for view in holders if view.has_intact_copy(file) and not view.is_draining]
         current = sorted((view for view in intact if view.is_current), key=lambda view: view.member.node.name)
         staged = [view for view in holders if view.is_current and view.copies[file.name].state is CopyState.STAGED]
+        if len(current) >= replica_count and sum(view.is_current for view in holders) > replica_count:
+            self._delete_surplus_copies(file.name, holders, current[:replica_count])
+            return False
+        for view in holders:
+            view.cancel_verification(file.name)
         if len(current) >= replica_count:
-            for view in holders:
-                if view not in current[:replica_count]:
-                    view.add_order(view.delete_names, file.name)
             return False
         self._catalogue.unsettled_names.add(file.name)
         for view in () if intact or staged else self._pool.views.values():
@@ -172,6 +174,16 @@ class CopyReconciler:
         # An archiver whose disk hangs in a publication stays current until its poll times out.
         staged_count = sum(_measure_silence(view) < tolerance_s for view in staged)
         return staged_count + sum(_is_expected_back(view, tolerance_s) for view in intact) < replica_count
+
+    def _delete_surplus_copies(self, name: str, holders: list[ArchiverView], kept: list[ArchiverView]) -> None:
+        """The kept copies are read first. The scrub may have last read them weeks ago, and they may have decayed."""
+        self._catalogue.unsettled_names.add(name)
+        unverified = [view for view in kept if name not in view.verified_names]
+        for view in unverified:
+            view.verify_names.add(name)
+        for view in () if unverified else holders:
+            if view not in kept:
+                view.add_order(view.delete_names, name)
 
     async def _withdraw_if_lost(self, file: ArchiveFile) -> bool:
         """Have the ticks of a file that has no copy archived again, if the storage nodes still hold them all."""

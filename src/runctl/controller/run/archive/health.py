@@ -137,7 +137,8 @@ class ArchiveHealth:
             yield Condition(
                 key="archive_copy_unreadable",
                 health=Health.AT_RISK,
-                cause=f"no copy of {format_names(list(read_errors))} can be checked: {next(iter(read_errors.values()))}",
+                cause=f"no copy of {format_names(list(read_errors))} can be checked: "
+                f"{next(iter(read_errors.values()))}",
                 remedy="resolve that error, and do not release the files: their copies may be intact",
                 subjects=tuple(read_errors)[-_MAX_SUBJECT_COUNT:],
             )
