@@ -200,6 +200,9 @@ def test_silence_is_frontend_down_only_if_other_servers_confirm_it(fault, expect
 
 
 def check_reason_without_control_plane(fault, expected_reason, monkeypatch):
+    # A third server that reaches the front-end would otherwise prevent the loss whose reason is checked.
+    monkeypatch.setattr("runctl.readout.proxy_service.MAX_TRANSFER_COUNT", 0)
+
     async def play_script(cluster, operator, _):
         await operator.start_run()
         await asyncio.sleep(1)

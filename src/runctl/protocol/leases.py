@@ -11,7 +11,7 @@ from runctl.model.identifiers import Address, CellId, Epoch, SlotId, Stream
 from runctl.model.leases import Lease, Writer
 from runctl.model.spec import FIRST_CELL, SlotSpec
 from runctl.model.ticks import MAX_TICK, Tick, TickRange
-from runctl.protocol.base import Done, Message, Request
+from runctl.protocol.base import Message, Request
 
 
 class AssignedSlot(Struct):
@@ -122,7 +122,12 @@ class GetPeerReport(Request[PeerReport]):
     node: str
 
 
-class ReportProgress(Request[Done]):
+class ProgressReceipt(Message):
+    # False while the controller lacks etcd, or most daemons.
+    can_grant_leases: bool
+
+
+class ReportProgress(Request[ProgressReceipt]):
     """A process whose reports the controller does not answer also sends them to its peers, which relay them."""
 
     writer: Writer

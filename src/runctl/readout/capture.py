@@ -7,7 +7,7 @@ it is overdue. A wrong guess costs only duplicate bytes.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import groupby
 from operator import attrgetter
 
@@ -29,6 +29,7 @@ from runctl.model.ticks import (
     ceil_to_grid,
     clip_ranges,
     count_ticks,
+    floor_to_grid,
     subtract_ranges,
     to_seconds,
     to_ticks,
@@ -43,7 +44,7 @@ from runctl.protocol.leases import (
     StreamProgress,
 )
 from runctl.protocol.storage import Priority
-from runctl.readout.claims import Demand, Pace
+from runctl.readout.claims import Demand, Pace, ProxyClaim
 from runctl.readout.statistics import SlotStatistics
 from runctl.runs.exclusions import collect_fully_excluded_slots
 
@@ -59,6 +60,9 @@ MAX_READ_STEP_BYTES = 16 * 2**20
 OUTAGE_READ_TICKS = MAX_READ_TICKS + to_ticks(READ_TIMEOUT_S)
 # Ticks with less than this fraction of the ring as headroom are read even if the window is full.
 LOW_HEADROOM_FRACTION = 0.3
+# Ticks with less than this fraction of the ring as headroom are sent to this many proxies at once.
+EXPIRING_FRACTION = 0.2
+EXPIRING_PROXY_COUNT = 3
 # While storage works but is the bottleneck, more memory would only delay a loss. So a log reads only this much of them.
 MAX_RESCUED_BYTES = 2 * 2**20
 # A helper reads in bursts, so it counts as saving a slot for this long after each read.
@@ -66,6 +70,19 @@ HELP_HOLD_S = 1.5
 BLOCKED_STATES = (CaptureState.FRONTEND_UNREACHABLE, CaptureState.STORAGE_UNREACHABLE)
 
 _get_gap_reason = attrgetter("gap_reason")
+
+
+def queue_ring_chunks(
+    writer: LogWriter, chunks: list[Chunk], get_priority: Callable[[Tick, Tick], Priority], claim_time: float
+) -> None:
+    """Queue the data among the consecutive `chunks`, and record their gaps as losses."""
+    for reason, group in groupby(chunks, key=_get_gap_reason):
+        run = list(group)
+        start_tick, end_tick = run[0].start_tick, run[-1].end_tick
+        if reason:
+            writer.add_losses([Gap(start_tick, end_tick, reason)])
+        else:
+            writer.queue_chunks(run, get_priority(start_tick, end_tick), claim_time)
 
 
 class SlotCapture:
@@ -87,10 +104,14 @@ class SlotCapture:
         # The reads in flight with their start times, and the start time of the latest read.
         self.reads: dict[Demand, float] = {}
         self.read_time = -math.inf
+        self.proxy_claims: list[ProxyClaim] = []
+        # Until this time, only proxies read for this writer.
+        self.read_resume_time = -math.inf
         # The streams that are read without waiting for the next flush, with the tick at which each continues.
         self.backlog_ticks: dict[Stream, Tick] = {}
         # How long the slot's oldest unsaved tick had waited at the latest `list_demands`, and whether it was urgent.
         self.unsaved_age_s, self.has_low_headroom = 0.0, False
+        self.oldest_unsaved_tick = MAX_TICK
         self.statistics = SlotStatistics(self.writers)
         # When a helper last saved a tick first, while this writer was leading.
         self.help_time = -math.inf
@@ -235,6 +256,7 @@ class SlotCapture:
         self._record_shares(now)
         backlog_ticks, self.backlog_ticks = self.backlog_ticks, {}
         self.unsaved_age_s, self.has_low_headroom, self._active_streams = 0.0, False, set()
+        self.oldest_unsaved_tick = MAX_TICK
         demands = []
         for stream, writer in self.writers.items():
             if self.min_priority is not Priority.RUN:
@@ -242,10 +264,11 @@ class SlotCapture:
             unsaved = writer.list_unsaved_ranges(self._requests[stream].list_admitted_ranges(self.min_priority))
             if unsaved:
                 self._active_streams.add(stream)
+                self.oldest_unsaved_tick = min(self.oldest_unsaved_tick, unsaved[0][0])
                 self.unsaved_age_s = max(self.unsaved_age_s, self._measure_age(stream, unsaved[0][0], present_tick))
                 self.has_low_headroom |= unsaved[0][0] <= self.get_urgent_tick(present_tick)
             unclaimed = self._find_unclaimed_range(writer, unsaved, present_tick, oldest_tick, pace)
-            if unclaimed is None or self.lacks_capacity or self._is_queue_full(writer):
+            if unclaimed is None or self.lacks_capacity or now < self.read_resume_time or self._is_queue_full(writer):
                 continue
             # A helper goes on to the end of a backlog. If it stopped at the help delay, each read would be an extent.
             is_continuation = backlog_ticks.get(stream) == unclaimed[0]
@@ -283,14 +306,67 @@ class SlotCapture:
     def add_chunks(self, stream: Stream, chunks: list[Chunk], claim_time: float) -> None:
         """Take the consecutive `chunks` that a front-end has returned."""
         self.merge_peer_reports()
-        writer = self.writers[stream]
-        for reason, group in groupby(chunks, key=_get_gap_reason):
-            run = list(group)
-            start_tick, end_tick = run[0].start_tick, run[-1].end_tick
-            if reason:
-                writer.add_losses([Gap(start_tick, end_tick, reason)])
-            else:
-                writer.queue_chunks(run, self._requests[stream].get_priority(start_tick, end_tick), claim_time)
+        queue_ring_chunks(self.writers[stream], chunks, self._requests[stream].get_priority, claim_time)
+
+    def get_priority(self, demand: Demand) -> Priority:
+        return self._requests[demand.stream].get_priority(demand.start_tick, demand.end_tick)
+
+    def find_proxy_demand(self, present_tick: Tick, now: float) -> Demand | None:
+        self.merge_peer_reports()
+        demands = [
+            self._build_demand(writer, tick_range, present_tick)._replace(end_tick=tick_range[1])
+            for writer in self.writers.values()
+            if (tick_range := self._find_proxy_range(writer, present_tick, now))
+        ]
+        return min(demands, key=lambda demand: (not demand.is_urgent, demand.start_tick), default=None)
+
+    def _find_proxy_range(self, writer: LogWriter, present_tick: Tick, now: float) -> TickRange | None:
+        """Return the oldest range that has no claim which is likely to be saved soon.
+
+        A refusal of ticks that are about to leave the ring would come too late. So several proxies get those, and no
+        later ticks overtake them.
+        """
+        stream, grid_ticks = writer.stream, self._grid_ticks
+        newest_tick = floor_to_grid(present_tick - to_ticks(self.frontend_latency_s + STALL_TIMEOUT_S / 2), grid_ticks)
+        oldest_tick = floor_to_grid(newest_tick - self._ring_depth_ticks, grid_ticks)
+        requested = self._requests[stream].list_admitted_ranges(self.min_priority)
+        if not (unsaved := clip_ranges(writer.list_unsaved_ranges(requested), oldest_tick, newest_tick)):
+            return None
+        claims = [
+            claim.tick_range for claim in self.proxy_claims if claim.stream is stream and now < claim.overdue_time
+        ]
+        if is_expiring := unsaved[0][0] < self._get_expiring_tick(present_tick):
+            if sum(start <= unsaved[0][0] < end for start, end in claims) >= EXPIRING_PROXY_COUNT:
+                return None
+        else:
+            claims += self._list_peer_claims(stream, present_tick, STALL_TIMEOUT_S)
+            if self.measure_claim_age(now) < STALL_TIMEOUT_S:
+                claims += writer.list_queued_ranges() + self._list_read_ranges(stream)
+            if not (unsaved := subtract_ranges(unsaved, claims)):
+                return None
+        # A round trip of a slow process can take seconds, and each must gain on the ring.
+        max_ticks, max_bytes = (
+            (self._ring_depth_ticks // 2, MAX_QUEUED_BYTES) if is_expiring else (MAX_READ_TICKS, MAX_READ_STEP_BYTES)
+        )
+        step_ticks = min(max_ticks, math.ceil(max_bytes / self._bytes_per_tick[stream]))
+        first_tick = max(unsaved[0][0], present_tick - self._ring_depth_ticks)
+        end_tick = unsaved[-1 if is_expiring else 0][1]
+        return unsaved[0][0], min(end_tick, ceil_to_grid(first_tick + step_ticks, grid_ticks))
+
+    def _get_expiring_tick(self, present_tick: Tick) -> Tick:
+        return Tick(present_tick - round((1 - EXPIRING_FRACTION) * self._ring_depth_ticks))
+
+    def add_proxy_claim(self, demand: Demand, now: float) -> ProxyClaim:
+        """Each further claim of a range lasts twice as long, because over a slow link every reply is late."""
+        earlier_count = sum(
+            claim.stream is demand.stream and claim.tick_range[0] <= demand.start_tick < claim.tick_range[1]
+            for claim in self.proxy_claims
+        )
+        overdue_time = now + 2**earlier_count * STALL_TIMEOUT_S
+        self.proxy_claims.append(
+            ProxyClaim(demand.stream, (demand.start_tick, demand.end_tick), self.lease.epoch, overdue_time)
+        )
+        return self.proxy_claims[-1]
 
     def record_overruns(self, oldest_tick: Tick) -> None:
         """Record the requested ticks that have left the ring."""
@@ -363,6 +439,7 @@ class SlotCapture:
         They can be saved after they have left the ring, unless a reported loss makes the controller fence them first.
         """
         held = writer.list_queued_ranges()
+        held += [claim.tick_range for claim in self.proxy_claims if claim.stream is writer.stream]
         if self.state is not CaptureState.FRONTEND_UNREACHABLE:
             held += self._list_read_ranges(writer.stream)
         for report in self._peer_reports.values():

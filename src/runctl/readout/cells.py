@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from runctl.model.identifiers import CellId, SlotId
 from runctl.node.cell_links import CellLinks
 from runctl.node.link import ControllerLink
-from runctl.protocol.leases import Assignment, ReportProgress
+from runctl.protocol.leases import Assignment, ProgressReceipt, ReportProgress
 from runctl.readout.peers import PeerExchange
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
@@ -24,9 +24,10 @@ class CellMultiplexer:
         # A slot is still reported for a moment after its assignment has ended, so entries are not removed.
         self._cells_by_slot: dict[SlotId, CellId] = {}
         # The latest report to each cell.
-        self._calls: dict[CellId, asyncio.Task[bool]] = {}
+        self._calls: dict[CellId, asyncio.Task[ProgressReceipt | None]] = {}
         # The cells whose controllers answer this process's reports.
         self.answering_cells: set[CellId] = set()
+        self._granting_cells: set[CellId] = set()
         cells.on_leave = self._remove_assignment
 
     def set_assignment(self, connection: Connection, assignment: Assignment) -> None:
@@ -34,6 +35,10 @@ class CellMultiplexer:
             self._assignments[cell] = assignment
             self._cells_by_slot |= {slot.spec.slot: cell for slot in assignment.slots}
             self._merge_assignments(assignment)
+
+    def has_controller(self, slot: SlotId) -> bool:
+        """Return whether a controller could grant `slot` another lease."""
+        return self._cells_by_slot[slot] in self._granting_cells
 
     def forward_report(self, _: Connection, report: ReportProgress) -> None:
         """Pass on the report of a peer that its controller does not answer."""
@@ -53,7 +58,9 @@ class CellMultiplexer:
         if new_calls:
             self._calls |= new_calls
             await asyncio.wait(new_calls.values(), timeout=links[self._cells.home_cell].timing.progress_interval_s)
-        self.answering_cells = {cell for cell in parts if self._calls[cell].done() and self._calls[cell].result()}
+        receipts = {cell: self._calls[cell].result() for cell in parts if self._calls[cell].done()}
+        self.answering_cells = {cell for cell, receipt in receipts.items() if receipt}
+        self._granting_cells = {cell for cell, receipt in receipts.items() if receipt and receipt.can_grant_leases}
         for cell, part in parts.items():
             if cell not in self.answering_cells and cell in self._assignments:
                 self._peers.relay_report(part, self._assignments[cell].addresses)
@@ -74,9 +81,8 @@ class CellMultiplexer:
         self._on_assignment(replace(latest, slots=slots, addresses=addresses))
 
 
-async def _call_controller(link: ControllerLink, report: ReportProgress) -> bool:
+async def _call_controller(link: ControllerLink, report: ReportProgress) -> ProgressReceipt | None:
     if link.is_connected:
         with contextlib.suppress(TransportError):
-            await link.call(report, link.timing.eviction_timeout_s)
-            return True
-    return False
+            return await link.call(report, link.timing.eviction_timeout_s)
+    return None

@@ -9,8 +9,8 @@ from collections import deque
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, to_ticks
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, ceil_to_grid, to_ticks
 
 # How long a tick waits for the writer that precedes, beyond the flush interval and the latency, before another helps.
 HELP_DELAY_S = 0.25
@@ -45,6 +45,16 @@ class Demand(NamedTuple):
     is_urgent: bool = False
     # It is read even if the window is full.
     is_forced: bool = False
+
+
+class ProxyClaim(NamedTuple):
+    """A range that a proxy has been asked to transfer. It may refuse or be slow, so no writer skips the range."""
+
+    stream: Stream
+    tick_range: TickRange
+    epoch: Epoch
+    # From this time on, a second proxy may get the range.
+    overdue_time: float
 
 
 class BacklogHistory:

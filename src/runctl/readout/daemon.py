@@ -22,10 +22,13 @@ from runctl.protocol.clock import PollFrontend
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress, WakePeer
 from runctl.protocol.membership import GetRunStateCache, JoinCell, RunStateCacheReport, ScheduleUpdate
+from runctl.protocol.proxies import TransferTicks
 from runctl.protocol.windows import HeldSlots, SetWindows, ShareWindows
 from runctl.readout.cells import CellMultiplexer
 from runctl.readout.confirmation import confirm_leases
 from runctl.readout.following import FollowerService
+from runctl.readout.proxy_client import ProxyClient
+from runctl.readout.proxy_service import ProxyService
 from runctl.readout.shared_alerts import SharedAlerts
 from runctl.readout.slots import CaptureSet
 from runctl.runs.exclusions import add_alert_windows
@@ -62,6 +65,8 @@ class Readout:
         self._link.on_schedule = self._set_schedule
         self._cells = CellLinks(context, self._link, router)
         self._multiplexer = CellMultiplexer(self._cells, self.slots.peers, self._set_assignment)
+        self._proxy_client = ProxyClient(context, self.slots, self._multiplexer.has_controller)
+        self._proxy_service = ProxyService(context.network, self.slots.scheduler, self._create_frontend)
         router.add(Assignment, self._multiplexer.set_assignment)
         add_probe_handlers(router, context)
 
@@ -69,6 +74,7 @@ class Readout:
         router = Router(tolerates_idle_peers=True)
         router.add(SetWindows, self._set_windows)
         router.add(ShareWindows, self._accept_shared_windows)
+        router.add(TransferTicks, self._proxy_service.transfer_ticks)
         router.add(GetPeerReport, self.slots.peers.build_report)
         router.add(PeerReport, self.slots.peers.handle_report)
         router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self._link.run_state_cache))
@@ -85,6 +91,7 @@ class Readout:
                 self._group.create_task(self.slots.scheduler.monitor_outages(self._witnesses))
                 self._group.create_task(self._clock.follow_controller(self._link.call))
                 self._group.create_task(self._alert_forwarder.run())
+                self._group.create_task(self._proxy_service.run())
                 await self._report_progress()
         finally:
             listener.close()
@@ -92,6 +99,7 @@ class Readout:
             self._followers.close()
             self._frontend_peers.close()
             self._witnesses.close()
+            self._proxy_client.close()
 
     async def _poll_frontend(self, _: Connection, poll: PollFrontend) -> RingData:
         try:
@@ -192,6 +200,7 @@ class Readout:
             if self._assignment and (passed_tick := self._clock.get_passed_tick()):
                 self._shared_alerts.expire_alerts(Tick(passed_tick - self._assignment.ring_depth_ticks))
                 self._refresh_alert_windows()
+            self._proxy_client.request_transfers()
             if self._schedule:
                 report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
                 await self._multiplexer.send_report(report)

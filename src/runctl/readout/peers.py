@@ -100,6 +100,9 @@ class PeerExchange:
         self._wake_time = self._loop.time()
         self.request_report()
 
+    def get_connection(self, node: str) -> Connection | None:
+        return self._connections.get_connection(node)
+
     def broadcast_message(self, message: Message) -> None:
         for connection in filter(None, map(self._connections.get_connection, self._addresses)):
             connection.send(message)

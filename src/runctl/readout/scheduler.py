@@ -44,6 +44,8 @@ CLAIM_TAKEOVER_FACTOR = 2
 STALLED_CLAIM_FACTOR = 5
 # For this long, the duration of the last saved claim is evidence of the process's speed.
 CLAIM_SAMPLE_LIFETIME_S = 2.0
+# Beyond the flush interval. A process whose own backlog or claims are older is no proxy.
+MAX_PROXY_BACKLOG_S = 0.5
 # For a slot that no other writer is saving, there is nobody to compare with.
 UNSHARED_PACE = Pace(0.0, 0.0)
 
@@ -93,6 +95,8 @@ class ReadScheduler:
         # The duration of the latest saved claim, and when that was saved.
         self._claim_s = self._save_time = 0.0
         self._backlog_history = BacklogHistory()
+        # The slots of the transfers that this process is making as a proxy.
+        self.proxied_slots: set[SlotId] = set()
         self.slot_capacity = 0
         self.grid_ticks = 1
 
@@ -130,10 +134,27 @@ class ReadScheduler:
         self._claim_s = self._save_time - batch.claim_time
         self._continue_backlogs()
 
+    def can_proxy(self, slot: SlotId, has_low_headroom: bool) -> bool:
+        """A proxy's own slots must keep up. Like a standby, it exceeds its capacity only for low headroom."""
+        now, captures = self._loop.time(), self._captures.values()
+        backlogs_s = [capture.backlog_s for capture in captures if capture.is_leading and not capture.is_blocked]
+        if (
+            max([self.measure_claim_duration(now), *backlogs_s])
+            > MAX_PROXY_BACKLOG_S + self._link.timing.flush_interval_s
+        ):
+            return False
+        slots = {
+            capture.spec.slot
+            for capture in captures
+            if capture.is_leading or capture.has_claims or capture.is_recently_read(now)
+        }
+        has_room = len({*slots, *self.proxied_slots, slot}) <= self.slot_capacity
+        return has_room or (has_low_headroom and self.slot_capacity > 0)
+
     def find_bottleneck(self) -> Bottleneck | None:
         """Return what limits this process, if its claims take clearly longer than their latency."""
         now = self._loop.time()
-        claim_s = self._measure_claim_duration(now)
+        claim_s = self.measure_claim_duration(now)
         if claim_s < self._replicator.window.duration_s / 2:
             return None
         # A claim is a read and then an append, so the read takes the rest of its duration.
@@ -178,7 +199,7 @@ class ReadScheduler:
             self._pass_requested.notify()
 
     def _run_pass(self, is_poll: bool, now: float) -> None:
-        spare_slot_count = self._admit_leading_slots()
+        spare_slot_count = max(0, self._admit_leading_slots() - len(self.proxied_slots))
         demands = self._collect_demands(is_poll, now)
         if others := [demand for demand in demands if demand.is_help]:
             own = [demand for demand in demands if not demand.is_help]
@@ -268,13 +289,13 @@ class ReadScheduler:
         """
         window = self._replicator.window
         delay_s = HELP_DELAY_S + self._link.timing.jitter_s - JITTER_S
-        own_claim_s = max(self._measure_claim_duration(now), self._replicator.estimate_append_duration())
+        own_claim_s = max(self.measure_claim_duration(now), self._replicator.estimate_append_duration())
         return Pace(
             help_delay_s=delay_s + self._link.timing.flush_interval_s + window.latency_s,
             claim_timeout_s=delay_s + max(window.duration_s, CLAIM_TAKEOVER_FACTOR * own_claim_s),
         )
 
-    def _measure_claim_duration(self, now: float) -> float:
+    def measure_claim_duration(self, now: float) -> float:
         ages_s = [capture.measure_claim_age(now) for capture in self._captures.values() if not capture.is_blocked]
         return max([*ages_s, self._claim_s if now - self._save_time < CLAIM_SAMPLE_LIFETIME_S else 0.0])
 

@@ -10,8 +10,8 @@ from runctl.frontend.client import FrontendClient
 from runctl.log.replication import Replicator
 from runctl.log.writer import Batch
 from runctl.model.extents import Extent
-from runctl.model.identifiers import Address, SlotId
-from runctl.model.leases import Writer, WriterRole
+from runctl.model.identifiers import Address, Epoch, SlotId, Stream
+from runctl.model.leases import Lease, Writer, WriterRole
 from runctl.model.schedule import Schedule
 from runctl.model.spec import iterate_server_nodes
 from runctl.model.ticks import MAX_TICK
@@ -20,6 +20,7 @@ from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.protocol.leases import AssignedSlot, Assignment, CaptureState, PeerReport, ReportProgress, SlotProgress
+from runctl.protocol.proxies import TransferResult
 from runctl.protocol.storage import Priority
 from runctl.readout.capture import SlotCapture
 from runctl.readout.peers import PeerExchange
@@ -76,6 +77,17 @@ class CaptureSet:
 
     def get_storage_connection(self, name: str) -> Connection | None:
         return self._replicator.get_connection(name)
+
+    def get_nodeset_addresses(self, lease: Lease) -> dict[str, Address]:
+        names = [replica.node for replica in lease.nodeset]
+        return {name: self._addresses[name] for name in names if name in self._addresses}
+
+    def record_transfer(self, capture: SlotCapture, stream: Stream, result: TransferResult) -> None:
+        """Count what a proxy has appended as saved. Like help, it is not part of this writer's `saved_share`."""
+        for extent in result.extents:
+            self._trace.record_save(capture.spec.slot, stream.code, extent.epoch, extent.start_tick, extent.end_tick)
+        capture.writers[stream].add_peer_progress(result.extents, result.losses)
+        capture.has_unreported_extent = True
 
     def set_desired_state(self, assignment: Assignment, schedule: Schedule) -> None:
         self._addresses |= assignment.addresses
@@ -230,7 +242,9 @@ class CaptureSet:
                 self.peers.request_report(min_interval_s=self._link.timing.flush_interval_s / 2)
 
     def _handle_stale_epoch(self, batch: Batch) -> None:
-        slot, epoch = batch.writer.slot, batch.lease.epoch
+        self.drop_stale_lease(batch.writer.slot, batch.lease.epoch)
+
+    def drop_stale_lease(self, slot: SlotId, epoch: Epoch) -> None:
         if slot in self.captures and self.captures[slot].lease.epoch == epoch:
             logger.warning(
                 "slot=%d epoch=%d stands down: storage rejected a write because of its stale epoch", slot, epoch

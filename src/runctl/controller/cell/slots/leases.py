@@ -274,6 +274,7 @@ class LeaseReconciler:
                 self._work.add_delayed_item(self._spread_standbys, rack, WorkPriority.NODESETS, SPREAD_DELAY_S)
         # A controller that hears too few daemons may be the one that is cut off, and then no change could help.
         self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self.is_booting()
+        self._progress.can_grant_leases = self._can_place and self._can_commit()
         self._view = self._writers.assess_view()
         self._refresh_storage_nodes()
         self._refresh_exclusions()

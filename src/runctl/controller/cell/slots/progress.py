@@ -26,7 +26,7 @@ from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import SlotRecord, Writer, WriterRole
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
 from runctl.model.timing import STALL_TIMEOUT_S
-from runctl.protocol.leases import CaptureState, ReportProgress, SlotProgress
+from runctl.protocol.leases import CaptureState, ProgressReceipt, ReportProgress, SlotProgress
 from runctl.protocol.membership import NOT_ACTIVE
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
@@ -56,7 +56,7 @@ class WriterReport(NamedTuple):
 class QueuedReport(NamedTuple):
     message: ReportProgress
     arrival_time: float
-    reply: asyncio.Future[None]
+    reply: asyncio.Future[ProgressReceipt]
 
 
 class ProgressTable:
@@ -65,6 +65,8 @@ class ProgressTable:
         self._membership = membership
         self._clock = membership.clock
         self.work = work
+        # The lease reconciler keeps this current.
+        self.can_grant_leases = False
         self._queued_reports: deque[QueuedReport] = deque()
         self._rates: dict[SlotId, float] = {}
         self._state_change_times: dict[SlotId, float] = {}
@@ -158,7 +160,7 @@ class ProgressTable:
         is_connecting = is_recent and progress.state is CaptureState.STORAGE_UNREACHABLE
         return CaptureState.RECOVERING if is_connecting else progress.state
 
-    def handle_report(self, _: Connection, message: ReportProgress) -> asyncio.Future[None]:
+    def handle_report(self, _: Connection, message: ReportProgress) -> asyncio.Future[ProgressReceipt]:
         """A writer awaits the reply before it sends another report, so a controller that is behind gets fewer."""
         report = QueuedReport(message, self._clock.time, asyncio.get_running_loop().create_future())
         self._queued_reports.append(report)
@@ -174,7 +176,7 @@ class ProgressTable:
         report = self._queued_reports.popleft()
         if self._queued_reports:
             self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
-        report.reply.set_result(None)
+        report.reply.set_result(ProgressReceipt(self.can_grant_leases))
         self._apply_report(report.message, report.arrival_time)
 
     def _apply_report(self, message: ReportProgress, arrival_time: float) -> None:

@@ -1,0 +1,33 @@
+"""Between a writer that is behind and a readout process that transfers data for it."""
+
+from runctl.model.extents import Extent
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import Address, SlotId, Stream
+from runctl.model.leases import Lease
+from runctl.model.ticks import Tick
+from runctl.protocol.base import Message, Request
+from runctl.protocol.storage import Priority
+
+
+class TransferResult(Message):
+    """It may cover only a part of the requested range."""
+
+    extents: list[Extent]
+    # The gaps that the front-end sent.
+    losses: list[Gap]
+    is_epoch_stale: bool
+
+
+class TransferTicks(Request[TransferResult]):
+    """Read one range from the ring, and append it under the sender's `lease`. A process without room refuses."""
+
+    slot: SlotId
+    stream: Stream
+    start_tick: Tick
+    end_tick: Tick
+    priority: Priority
+    frontend: Address
+    lease: Lease
+    # Of the storage nodes of `lease`.
+    addresses: dict[str, Address]
+    has_low_headroom: bool

@@ -1,0 +1,148 @@
+"""Has other readout processes transfer the ticks that a slot's writers do not save in time.
+
+Only a controller can grant an auxiliary lease. Without one, a slot whose working writers are all slow would overrun its
+ring beside idle servers. So its leading writer sends ranges to proxies, and counts them as saved when they reply.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.spec import NodeSpec, select_spread_nodes
+from runctl.model.timing import STALL_TIMEOUT_S
+from runctl.node.context import NodeContext
+from runctl.protocol.proxies import TransferResult, TransferTicks
+from runctl.readout.capture import SlotCapture
+from runctl.readout.claims import Demand, ProxyClaim
+from runctl.readout.proxy_service import TRANSFER_TIMEOUT_S
+from runctl.readout.slots import CaptureSet
+from runctl.transport.connection import Connection, Router
+from runctl.transport.peers import PeerPool
+
+# The backlog at which a controller would grant an auxiliary lease.
+MIN_BACKLOG_S = 1.5
+MAX_PROXY_COUNT = 16
+# A process that has refused or saved nothing is not asked again for this long.
+RETRY_DELAY_S = 0.5
+# After a transfer, a slow writer reads nothing for this long. Its reads would save little, and
+# would delay its next requests by seconds.
+READ_PAUSE_S = 2.0
+# Of the rate of its slots.
+MAX_SLOW_FRACTION = 0.25
+
+
+@dataclass(eq=False)
+class ProxyState:
+    node: NodeSpec
+    # It is infinite while a request is in flight.
+    retry_time: float = 0.0
+    # Of the latest transfer. The quickest proxy gets the oldest ticks, and one that has refused gets the newest.
+    duration_s: float = STALL_TIMEOUT_S
+
+
+class ProxyClient:
+    def __init__(self, context: NodeContext, slots: CaptureSet, has_controller: Callable[[SlotId], bool]) -> None:
+        self._context = context
+        self._slots = slots
+        self._has_controller = has_controller
+        self._loop = asyncio.get_running_loop()
+        self._peers = PeerPool(context.network, Router(tolerates_idle_peers=True))
+        self._proxies: dict[str, ProxyState] = {}
+        self._proxies_by_slot: dict[SlotId, list[ProxyState]] = {}
+        # Since when no other writer has preceded this one, by slot.
+        self._leading_times: dict[SlotId, float] = {}
+
+    def close(self) -> None:
+        self._peers.close()
+
+    def request_transfers(self) -> None:
+        """Call this periodically. The slot with the oldest ticks goes first."""
+        now, captures = self._loop.time(), self._slots.captures
+        self._leading_times = {
+            slot: self._leading_times.get(slot, now) for slot, capture in captures.items() if not capture.is_preceded
+        }
+        late_captures = [captures[slot] for slot in self._leading_times if self._needs_proxy(captures[slot], now)]
+        for capture in sorted(late_captures, key=lambda capture: capture.oldest_unsaved_tick):
+            present_tick = self._slots.scheduler.get_frontend(capture).get_present_tick()
+            for proxy, connection in self._iterate_free_proxies(capture.spec.slot, now):
+                if (demand := capture.find_proxy_demand(present_tick, now)) is None:
+                    break
+                claim = capture.add_proxy_claim(demand, now)
+                proxy.retry_time = math.inf
+                reply = connection.call(self._build_request(capture, demand), TRANSFER_TIMEOUT_S)
+                reply.add_done_callback(partial(self._finish_transfer, proxy, capture, claim, now))
+
+    def _needs_proxy(self, capture: SlotCapture, now: float) -> bool:
+        """Data that crashes its writers must not reach the proxies.
+
+        Such a slot has no standby once it is isolated, and until then no writer leads in it for long.
+        """
+        return (
+            capture.backlog_s > MIN_BACKLOG_S
+            and not self._has_controller(capture.spec.slot)
+            and bool(capture.peers)
+            and now - self._leading_times[capture.spec.slot] > STALL_TIMEOUT_S
+        )
+
+    def _is_process_slow(self, now: float) -> bool:
+        """In an overload, claims are slow too, but the proxies could not replace what this process saves."""
+        captures = self._slots.captures.values()
+        saved_bytes_per_s = sum(sum(capture.statistics.bytes_per_s.values()) for capture in captures)
+        required_bytes_per_s = sum(capture.estimate_rate() for capture in captures if capture.is_leading)
+        has_slow_claims = self._slots.scheduler.measure_claim_duration(now) > STALL_TIMEOUT_S
+        return has_slow_claims and saved_bytes_per_s < MAX_SLOW_FRACTION * required_bytes_per_s
+
+    def _iterate_free_proxies(self, slot: SlotId, now: float) -> Iterator[tuple[ProxyState, Connection]]:
+        """No range waits for a handshake, which takes seconds in a slow process, and longer if the proxy is down."""
+        if slot not in self._proxies_by_slot:
+            spec, own_node = self._context.spec, self._context.node
+            nodes = [
+                node
+                for node in spec.list_nodes(NodeKind.READOUT)
+                if node.server.name != own_node.server.name and spec.is_cabled(slot, node.server.name)
+            ]
+            self._proxies_by_slot[slot] = [
+                self._proxies.setdefault(node.name, ProxyState(node))
+                for node in select_spread_nodes(nodes, own_node.name, MAX_PROXY_COUNT)
+            ]
+        for proxy in sorted(self._proxies_by_slot[slot], key=lambda proxy: proxy.duration_s):
+            connection = self._slots.peers.get_connection(proxy.node.name) or self._peers.get_connection(
+                proxy.node.address
+            )
+            if connection and proxy.retry_time <= now:
+                yield proxy, connection
+
+    def _build_request(self, capture: SlotCapture, demand: Demand) -> TransferTicks:
+        return TransferTicks(
+            *demand[:4],
+            priority=capture.get_priority(demand),
+            frontend=capture.spec.frontend,
+            lease=capture.lease,
+            addresses=self._slots.get_nodeset_addresses(capture.lease),
+            has_low_headroom=capture.has_low_headroom,
+        )
+
+    def _finish_transfer(
+        self,
+        proxy: ProxyState,
+        capture: SlotCapture,
+        claim: ProxyClaim,
+        start_time: float,
+        reply: asyncio.Future[TransferResult],
+    ) -> None:
+        now = self._loop.time()
+        capture.proxy_claims.remove(claim)
+        result = None if reply.exception() else reply.result()
+        if result and result.is_epoch_stale:
+            self._slots.drop_stale_lease(capture.spec.slot, claim.epoch)
+        if result and (result.extents or result.losses):
+            self._slots.record_transfer(capture, claim.stream, result)
+            proxy.retry_time, proxy.duration_s = now, now - start_time
+            if self._is_process_slow(now) or capture.is_blocked:
+                capture.read_resume_time = now + READ_PAUSE_S
+        else:
+            proxy.retry_time, proxy.duration_s = now + RETRY_DELAY_S, 2 * STALL_TIMEOUT_S + now - start_time
+        self.request_transfers()

@@ -1,0 +1,60 @@
+"""Without a control plane, other servers transfer what a slot's writers are too slow for."""
+
+import asyncio
+from contextlib import contextmanager
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from runctl.model.leases import WriterRole
+from tests.simulation import faults
+from tests.simulation.scenario import run_script
+from tests.simulation.shared_dump import record_dump
+from tests.simulation.test_loss_reasons import cut_owner_from_frontend_and_kill_standby
+from tests.simulation.test_sharing import FAULT_TIME_S, SMALL, pause_until_dump_end
+
+# A tenth of what the busiest slot needs of its writer's link.
+SLOW_BYTES_PER_S = 1e6
+LOAD = replace(SMALL, offered_bytes_per_s=30e6, duration_s=20)
+
+
+async def leave_busiest_slot_to_a_slow_standby(world, outage):
+    await asyncio.sleep(FAULT_TIME_S)
+    record = world.read_slot_record(max(world.spec.slots, key=lambda spec: spec.raw_bytes_per_s).slot)
+    rack = world.nodes[record.owner.node].server.rack
+    link = world.fabric.links[faults.get_host(world, record.find_writer(WriterRole.STANDBY).node)]
+    link.bytes_per_s = SLOW_BYTES_PER_S
+    with contextmanager(outage)(world):
+        for _ in faults.cut_power(world, [name for name, node in world.nodes.items() if node.server.rack == rack]):
+            await asyncio.sleep(world.load.duration_s - FAULT_TIME_S)
+    link.bytes_per_s = world.load.link_bytes_per_s
+
+
+@pytest.mark.parametrize("outage", [faults.pause_control_plane, faults.lose_store_quorum])
+def test_orphan_of_a_slow_standby_loses_nothing(outage):
+    record = record_dump(LOAD, partial(leave_busiest_slot_to_a_slow_standby, outage=outage))
+    assert record.metrics.lost_s == {}
+    assert record.metrics.min_ring_headroom_s > 0
+
+
+async def slow_down_both_writers(world):
+    await asyncio.sleep(FAULT_TIME_S)
+    record = world.read_slot_record(max(world.spec.slots, key=lambda spec: spec.raw_bytes_per_s).slot)
+    for role in (WriterRole.OWNER, WriterRole.STANDBY):
+        world.fabric.links[faults.get_host(world, record.find_writer(role).node)].bytes_per_s = SLOW_BYTES_PER_S
+    await pause_until_dump_end(world, FAULT_TIME_S)
+
+
+def test_slot_with_two_slow_writers_loses_nothing():
+    assert record_dump(LOAD, slow_down_both_writers).metrics.lost_s == {}
+
+
+def test_last_writer_that_is_cut_off_from_its_frontend_loses_nothing():
+    async def play_script(cluster, _operator):
+        for _ in zip(
+            cut_owner_from_frontend_and_kill_standby(cluster), faults.pause_control_plane(cluster), strict=True
+        ):
+            await asyncio.sleep(cluster.spec.ring_depth_s + 5)
+
+    run_script(play_script)
