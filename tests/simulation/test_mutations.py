@@ -61,7 +61,7 @@ MUTATIONS = {
         "P6: alert",
     ),
     "alert_that_only_agents_hold_is_never_recorded": (
-        [(AlertRecorder._handle_report, "if alert not in self._dump_numbers", "if False")],
+        [(AlertRecorder._add_alerts, "if alert not in self._dump_numbers", "if False")],
         test_races.deliver_alert_to_agents_only,
         "P6: alert",
     ),

@@ -18,12 +18,13 @@ from msgspec.structs import replace
 from runctl.api.errors import OutcomeUnknownError
 from runctl.api_server.context import ApiContext
 from runctl.api_server.store_guard import StoreGuard
-from runctl.api_server.window_delivery import CALL_TIMEOUT_S, RETRY_INTERVAL_S, Confirmation, WindowDelivery
+from runctl.api_server.window_delivery import RETRY_INTERVAL_S, Confirmation, WindowDelivery
 from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import Alert, AlertRecord, ControlRecord
 from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
+from runctl.node.held_alerts import CALL_TIMEOUT_S
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
 from runctl.runs.tables import CONTROL

@@ -16,27 +16,22 @@ from msgspec.structs import replace
 from runctl.api_server.context import ApiContext
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind, SlotId
-from runctl.model.spec import compute_quorum, list_server_nodes
+from runctl.model.spec import list_server_nodes
+from runctl.node.held_alerts import CALL_TIMEOUT_S, call_agent, extend_keepalive_interval, fetch_unrecorded_alerts
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.membership import ScheduleUpdate
-from runctl.protocol.runs import GetUnrecordedAlerts, SetKeepalive
 from runctl.protocol.windows import DeliverWindows, DeliveryReceipt, ShareWindows
 from runctl.runs.coverage import derive_schedule
 from runctl.runs.tables import CONTROL
-from runctl.transport.errors import TransportError, UnreachableError
+from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
-CALL_TIMEOUT_S = 1.0
 RETRY_INTERVAL_S = 0.25
-# The connections are idle between alerts, and there is one for each readout server.
-KEEPALIVE_INTERVAL_S = 10.0
 # Dialling every agent at once would block the event loop.
 DIAL_BATCH_SIZE = 50
 # The controller and the command that committed a schedule normally deliver it sooner, and should not have to compete.
 FORWARDING_DELAY_S = 0.25
-# Once most agents have answered a query for unrecorded alerts, the others get this long.
-MINORITY_TIMEOUT_S = 0.25
 
 
 class Confirmation:
@@ -123,24 +118,7 @@ class WindowDelivery:
         return (await self._collect_confirmations(request, required_slots, timeout_s)).list_unconfirmed_slots()
 
     async def fetch_unrecorded_alerts(self) -> set[Alert]:
-        """Ask every agent, because an alert is acknowledged even if it reached only one of them."""
-        addresses, replied = self._list_agents(), Broadcast()
-        pending_addresses = set(addresses)
-        replies: list[list[Alert]] = []
-
-        async def query_agent(address: Address) -> None:
-            if reply := await self._call_agent(address, GetUnrecordedAlerts()):
-                replies.append(reply.alerts)
-            pending_addresses.remove(address)
-            replied.notify()
-
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(query_agent(address)) for address in addresses]
-            await replied.wait_until(lambda: not pending_addresses or len(replies) >= compute_quorum(len(addresses)))
-            await replied.wait_until(lambda: not pending_addresses, MINORITY_TIMEOUT_S)
-            for task in tasks:
-                task.cancel()
-        return {alert for alerts in replies for alert in alerts}
+        return (await fetch_unrecorded_alerts(self._peers, self._context.spec)).alerts
 
     def _list_agents(self) -> list[Address]:
         return [agent.address for agent in self._context.spec.list_nodes(NodeKind.AGENT) if agent.server.slot_capacity]
@@ -173,10 +151,7 @@ class WindowDelivery:
             addresses = self._list_all_agents()
             for index in range(0, len(addresses) + 1, DIAL_BATCH_SIZE):
                 for address in addresses[index : index + DIAL_BATCH_SIZE]:
-                    connection = self._peers.get_connection(address)
-                    if connection and connection.keepalive_interval_s != KEEPALIVE_INTERVAL_S:
-                        connection.keepalive_interval_s = KEEPALIVE_INTERVAL_S
-                        connection.send(SetKeepalive(KEEPALIVE_INTERVAL_S))
+                    extend_keepalive_interval(self._peers, address)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _forward_schedules(self, group: asyncio.TaskGroup) -> None:
@@ -251,11 +226,4 @@ class WindowDelivery:
                 task.add_done_callback(self._writer_deliveries.discard)
 
     async def _call_agent(self, address: Address, request: Request[ReplyT]) -> ReplyT | None:
-        connection = self._peers.get_connection(address)
-        try:
-            return await self._peers.call(address, request, CALL_TIMEOUT_S)
-        except TransportError as error:
-            # After a network partition, a new connection works sooner than TCP retransmits on the old one.
-            if connection and isinstance(error, UnreachableError):
-                connection.close(str(error))
-            return None
+        return await call_agent(self._peers, address, request)

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from runctl.controller.servers.membership import Membership
@@ -11,18 +13,22 @@ from runctl.frontend.clock import DetectorClock
 from runctl.model.control import Alert
 from runctl.model.identifiers import DumpNumber
 from runctl.model.ticks import MIN_TICK, to_ticks
+from runctl.node.held_alerts import CALL_TIMEOUT_S, fetch_unrecorded_alerts
 from runctl.node.signals import Signal
 from runctl.protocol.runs import AlertStatusList, ReportAlerts
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import sort_acceptances
 from runctl.runs.tables import ALERTS, CONTROL
 from runctl.transport.connection import Connection, Router
+from runctl.transport.peers import PeerPool
 
 ALERT_ID_RETENTION_S = 30 * 86400.0
 PRUNE_INTERVAL_S = 60.0
 PRUNE_PAGE_SIZE = 200
 # The time that agents need to report their unrecorded alerts to a new controller.
 FIRST_REPORT_DELAY_S = 1.0
+# Agents hold an alert for longer than this before an API server acknowledges it without etcd.
+MAX_QUERY_AGE_S = 0.75
 
 
 @dataclass(eq=False)
@@ -31,6 +37,7 @@ class AlertRecorder:
     _membership: Membership
     _clock: DetectorClock
     _router: Router
+    _peers: PeerPool
 
     def __post_init__(self) -> None:
         self._unrecorded: dict[Alert, None] = {}
@@ -38,6 +45,7 @@ class AlertRecorder:
         self._dump_numbers: dict[Alert, DumpNumber] = {}
         self._reported = Signal()
         self._first_report_deadline = asyncio.get_running_loop().time() + FIRST_REPORT_DELAY_S
+        self._last_query_time = -math.inf
         self._router.add(ReportAlerts, self._handle_report)
 
     async def run(self) -> None:
@@ -49,11 +57,39 @@ class AlertRecorder:
         is_term_new = asyncio.get_running_loop().time() < self._first_report_deadline
         return is_term_new or bool(self._unrecorded) or not self._store.is_reachable
 
-    def _handle_report(self, _: Connection, report: ReportAlerts) -> AlertStatusList:
-        unrecorded = [alert for alert in report.alerts if alert not in self._dump_numbers]
+    async def fetch_held_alerts(self, max_age_s: float = 0.0) -> list[Alert] | None:
+        """Return the unrecorded alerts that the agents held at most `max_age_s` ago, or None if that is unknown.
+
+        Their reports are not enough: a controller that resumes after a stall can decide before it has read them.
+        """
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        if start_time - self._last_query_time >= max_age_s:
+            alerts, is_complete = await fetch_unrecorded_alerts(self._peers, self._membership.spec)
+            self._add_alerts(sort_acceptances(alerts))
+            # A call that timed out while this process was stalled says nothing about its agent.
+            if not is_complete and loop.time() - start_time > 2 * CALL_TIMEOUT_S:
+                return None
+            self._last_query_time = start_time
+        return list(self._unrecorded)
+
+    async def may_have_dump(self) -> bool:
+        """Return whether maintenance must wait for a dump, which etcd may not have recorded yet."""
+        if self._store.control.is_dump_in_progress:
+            return True
+        alerts = await self.fetch_held_alerts(MAX_QUERY_AGE_S)
+        return alerts is None or not all(alert.is_drill for alert in alerts) or self._store.control.is_dump_in_progress
+
+    def _add_alerts(self, alerts: Iterable[Alert]) -> list[Alert]:
+        """Return those of `alerts` that are not recorded yet."""
+        unrecorded = [alert for alert in alerts if alert not in self._dump_numbers]
         if unrecorded:
             self._unrecorded |= dict.fromkeys(unrecorded)
             self._reported.notify()
+        return unrecorded
+
+    def _handle_report(self, _: Connection, report: ReportAlerts) -> AlertStatusList:
+        unrecorded = self._add_alerts(report.alerts)
         return AlertStatusList(not unrecorded, [alert for alert in report.alerts if self._is_expired(alert)])
 
     def _is_expired(self, alert: Alert) -> bool:

@@ -22,6 +22,7 @@ from runctl.node.signals import Signal
 from runctl.runs import transitions
 from runctl.runs.absences import MAX_LISTED_FAILURE_COUNT, add_process_failures
 from runctl.runs.change import ControlChange
+from runctl.runs.coverage import derive_schedule
 from runctl.runs.exclusions import apply_deferred_exclusions
 from runctl.runs.tables import CONTROL
 
@@ -60,12 +61,20 @@ class RunReconciler:
             present_tick = None if self._alerts.may_have_unrecorded_alerts() else self._clock.get_confirmed_tick()
             change = ControlChange(control, self._membership.spec, present_tick, self._store.controller_name)
             self._decide_change(change)
-            if not change.is_empty:
+            if not change.is_empty and not await self._may_precede_alert(change):
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
                 with self._watchdog.monitor_pass("runs"):
                     await self._wait_for_state_file()
                     await self._store.commit(self._closer.build_transaction(change, *revisions))
             await self._changed.wait(self._compute_timeout(change))
+
+    async def _may_precede_alert(self, change: ControlChange) -> bool:
+        """An alert that is recorded during the query changes the control record, so the commit of `change` fails."""
+        old, new = change.original, change.control
+        ends_capture = (
+            derive_schedule(new) != derive_schedule(old) or new.is_dump_in_progress != old.is_dump_in_progress
+        )
+        return ends_capture and await self._alerts.fetch_held_alerts() != []
 
     def _compute_timeout(self, change: ControlChange) -> float:
         present_tick = self._clock.get_present_tick()

@@ -115,7 +115,7 @@ class RunTerm(ActiveTerm):
         await self._recovery.recover_if_rolled_back(activate)
         store, membership, cells, clock = self.store, self.membership, self.cells, self._clock
         closer = RecordCloser(store, cells)
-        alerts = AlertRecorder(store, membership, clock, self.router)
+        alerts = AlertRecorder(store, membership, clock, self.router, self._peers)
         self.publisher.follow_schedule()
         runs = RunReconciler(
             store,
@@ -128,7 +128,9 @@ class RunTerm(ActiveTerm):
             self._list_conditions,
             self._witness.wait_until_saved,
         )
-        drain = DrainReconciler(store, membership, self.router, self._node, self._hazards, self._list_drain_blockers)
+        drain = DrainReconciler(
+            store, membership, self.router, self._node, self._hazards, self._list_drain_blockers, alerts.may_have_dump
+        )
         self._condition_sources += [
             runs.list_conditions,
             self._schedule_lag.list_conditions,
@@ -142,7 +144,7 @@ class RunTerm(ActiveTerm):
             drain,
             self._declarations,
             self._schedule_lag,
-            *self._create_process_reconcilers(),
+            *self._create_process_reconcilers(alerts),
             self._create_archive_reconciler(),
             *self._create_store_monitors(),
             AlarmReconciler(store, membership, cells, self.watchdog, self._list_conditions),
@@ -164,11 +166,11 @@ class RunTerm(ActiveTerm):
         replies = await asyncio.gather(*(self.cells.call_cell(cell, request) for cell in self.cells.cell_ids))
         return MarginList(sorted((margin for reply in replies for margin in reply.margins), key=attrgetter("margin")))
 
-    def _create_process_reconcilers(self) -> list[Reconciler]:
+    def _create_process_reconcilers(self, alerts: AlertRecorder) -> list[Reconciler]:
         store, membership, cells = self.store, self.membership, self.cells
         agents = AgentTable(store, membership, self.router)
         rollouts = RolloutRecorder(store, membership, agents, self._followers.progress)
-        replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts)
+        replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts, alerts.may_have_dump)
         transitions = TransitionReconciler(store, membership, self._transitions, agents)
         restart = RestartReconciler(
             store,
@@ -179,6 +181,7 @@ class RunTerm(ActiveTerm):
             self._hazards,
             self._list_drain_blockers,
             agents,
+            alerts.may_have_dump,
         )
         absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents)
         failures = FailureRecorder(store, membership, agents, absences.observe_failure)

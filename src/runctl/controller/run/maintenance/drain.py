@@ -4,7 +4,7 @@ Once a server is in `Directives.draining_servers`, each other reconciler moves i
 """
 
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -35,6 +35,7 @@ class DrainReconciler:
     _node: NodeSpec
     _hazards: DrainHazards
     _list_drain_blockers: Callable[[str], list[str]]
+    _may_have_dump: Callable[[], Awaitable[bool]]
 
     def __post_init__(self) -> None:
         self._control = self._store.mirror.get_view(CONTROL)
@@ -67,7 +68,7 @@ class DrainReconciler:
         # Comparing the control record makes a drain lose a race with an alert.
         key = DIRECTIVES.build_key()
         compares = {key: self._directives.get_revision(), CONTROL.build_key(): self._control.get_revision()}
-        if await self._list_start_blockers(server):
+        if await self._list_start_blockers(server) or await self._may_have_dump():
             return
         if (await self._store.commit(Transaction(compares, {key: DIRECTIVES.encode(new)}))).outcome is Outcome.APPLIED:
             self._store.record_event("drain_started", f"server {server} is giving up its work", servers=(server,))

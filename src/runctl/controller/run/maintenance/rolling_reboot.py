@@ -34,6 +34,7 @@ class RebootSteps:
     _list_drain_blockers: Callable[[str], list[str]]
     _agents: AgentTable
     _is_serving: Callable[[ProcessStatus], Awaitable[bool]]
+    _may_have_dump: Callable[[], Awaitable[bool]]
 
     async def advance_reboot(self, record: RestartRecord) -> RestartRecord:
         """The caller commits the result together with the drains that `drained_servers` implies."""
@@ -53,7 +54,7 @@ class RebootSteps:
         return [member for member in members if member.node.server.name in record.batch]
 
     async def _find_blocker(self, record: RestartRecord) -> str | None:
-        if self._store.control.is_dump_in_progress:
+        if await self._may_have_dump():
             return "the end of the dump in progress"
         draining_servers = self._store.directives.draining_servers
         for server in filter(self._membership.spec.servers_by_name.__contains__, record.batch):

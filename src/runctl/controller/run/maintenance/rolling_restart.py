@@ -7,7 +7,7 @@ So the successor of a controller, which the restart itself replaces, repeats no 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -51,6 +51,7 @@ class RestartReconciler:
     _hazards: DrainHazards
     _list_drain_blockers: Callable[[str], list[str]]
     _agents: AgentTable
+    _may_have_dump: Callable[[], Awaitable[bool]]
 
     def __post_init__(self) -> None:
         self._peers = PeerPool(self._network)
@@ -63,6 +64,7 @@ class RestartReconciler:
             self._list_drain_blockers,
             self._agents,
             self._is_serving,
+            self._may_have_dump,
         )
         self._changed = Signal()
         self._view.listeners.append(self._changed.notify)
@@ -180,7 +182,7 @@ class RestartReconciler:
         return member.is_alive and (status.kind is NodeKind.CONTROLLER or member.pid == status.pid)
 
     async def _find_blocker(self, kind: NodeKind, servers: list[str]) -> str | None:
-        if self._store.control.is_dump_in_progress:
+        if await self._may_have_dump():
             return "the end of the dump in progress"
         if any(self._agents.is_reachable(server) and not self._agents.has_reported(server) for server in servers):
             return "the agents' reports"

@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass, replace
 
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.lost_servers import (
@@ -47,6 +47,7 @@ class ReplicaReconciler:
     _watchdog: Watchdog
     _agents: AgentTable
     _rollouts: RolloutRecorder
+    _may_have_dump: Callable[[], Awaitable[bool]]
 
     def __post_init__(self) -> None:
         self._clock = self._membership.clock
@@ -99,6 +100,12 @@ class ReplicaReconciler:
             return True
         snapshot = self._build_snapshot(assessment)
         plan = plan_processes(snapshot)
+        if plan.placements or plan.removals:
+            # A failover is the same in both plans, so it does not wait for the agents.
+            dump_plan = plan_processes(replace(snapshot, is_dump_in_progress=True))
+            is_deferrable = (plan.placements, plan.removals) != (dump_plan.placements, dump_plan.removals)
+            if is_deferrable and await self._may_have_dump():
+                plan = dump_plan
         self._rollouts.observe_oversized_replicas(plan.oversized_replicas)
         await self._commit_plan(plan)
         self.planned_generation = snapshot.spec.generation
