@@ -59,9 +59,12 @@ def _compute_signature(key: bytes, claims: str) -> str:
     return hmac.new(key, f"runctl API token {claims}".encode(), "sha256").hexdigest()
 
 
-def _check_not_revoked(record: TokenRecord | None) -> None:
-    if record and record.revoked_by:
+def _require_valid_record(record: TokenRecord | None) -> TokenRecord:
+    if record is None:
+        raise UnauthenticatedError("the token is not valid for this cluster; check the client configuration")
+    if record.revoked_by:
         raise UnauthenticatedError(f"token {record.name!r} was revoked; ask an expert for a new one")
+    return record
 
 
 def _build_stale_epoch_error(replica: str, epoch: int) -> UnauthenticatedError:
@@ -76,6 +79,8 @@ class TokenRegistry:
         initial_record = TokenRecord(name=INITIAL_TOKEN_NAME, role=Role.EXPERT, created_by="installer")
         self._initial_records = dict.fromkeys(read_expert_digests(credentials_directory), initial_record)
         self._records = self._initial_records
+        # Tokens with a valid signature that etcd has lost. An outage must not make them valid again.
+        self._forgotten_digests: set[str] = set()
         self._min_replica_epochs: dict[str, int] = {}
         self._next_epoch_lookup_time = 0.0
         self._changed = Signal()
@@ -102,7 +107,9 @@ class TokenRegistry:
         }
 
     def _set_records(self, stored: dict[str, TokenRecord] | None) -> None:
-        self._records = self.merge_records(stored)
+        records = self.merge_records(stored)
+        self._forgotten_digests |= self._records.keys() - records.keys()
+        self._records = records
         self._changed.notify()
 
     def sign_token(self, principal: Principal, nonce: str) -> str:
@@ -119,14 +126,11 @@ class TokenRegistry:
                 epoch=claims.epoch,
             )
         digest = compute_token_digest(token)
-        record = self._records.get(digest) or await self._look_up_token(token)
-        if record is None:
-            raise UnauthenticatedError("the token is not valid for this cluster; check the client configuration")
-        _check_not_revoked(record)
+        record = _require_valid_record(self._records.get(digest) or await self._look_up_token(token))
         return TokenPrincipal(name=record.name, role=Role(record.role), digest=digest)
 
     async def confirm_principal(self, principal: Principal) -> dict[str, int]:
-        """Raise UnauthenticatedError if etcd has the token's revocation. Return compares that keep the answer true."""
+        """Raise UnauthenticatedError unless etcd has the token as valid. Return compares that keep the answer true."""
         if isinstance(principal, ReplicaPrincipal):
             replica, revision = await self._context.read_record(REPLICAS, principal.replica)
             if replica is None or replica.epoch > principal.epoch:
@@ -134,7 +138,7 @@ class TokenRegistry:
             return {REPLICAS.build_key(principal.replica): revision}
         if isinstance(principal, TokenPrincipal):
             stored, revision = await self._context.read_record(TOKENS)
-            _check_not_revoked(self.merge_records(stored).get(principal.digest))
+            _require_valid_record(self.merge_records(stored).get(principal.digest))
             return {TOKENS.build_key(): revision}
         return {}
 
@@ -157,12 +161,17 @@ class TokenRegistry:
         expected_signatures = (_compute_signature(key, claims).encode() for key in self._keys)
         if not any(hmac.compare_digest(signature.encode(), expected) for expected in expected_signatures):
             return None
+        digest = compute_token_digest(token)
         try:
             records, _ = await self._context.read_record(TOKENS, timeout_s=_LOOKUP_TIMEOUT_S)
         except StoreUnavailableError:
+            if digest in self._forgotten_digests:
+                return None
             name, role, _ = base64.urlsafe_b64decode(claims + "==").decode().split(":")
             return TokenRecord(name=name, role=role, created_by="")
-        return records.get(compute_token_digest(token)) if records else None
+        if (record := (records or {}).get(digest)) is None:
+            self._forgotten_digests.add(digest)
+        return record
 
     async def run(self) -> None:
         while True:
