@@ -9,6 +9,7 @@ That table can lack a revocation just after the server has returned, so a comman
 
 import asyncio
 import base64
+import contextlib
 import hmac
 import logging
 import time
@@ -20,10 +21,11 @@ from pydantic import Field
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal, ReplicaPrincipal, Role
 from runctl.api_server.context import ApiContext
+from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
-from runctl.etcd.store import StoreUnavailableError
+from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.model.formats import decode_versioned
 from runctl.node.credentials import CLUSTER_KEY_FILE, compute_token_digest, read_expert_digests, read_keys
 from runctl.node.files import write_file_atomically
@@ -38,6 +40,7 @@ _LOOKUP_TIMEOUT_S = 0.3
 # While etcd is down, each batch and each alert of a trigger would otherwise wait for the lookup's timeout.
 _EPOCH_LOOKUP_BACKOFF_S = 2.0
 _CACHE_RETRY_INTERVAL_S = 1.0
+_RESTORATION_INTERVAL_S = 1.0
 
 
 class _CacheFile(msgspec.Struct):
@@ -174,6 +177,32 @@ class TokenRegistry:
         return record
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._write_cache())
+            group.create_task(self._restore_revocations())
+
+    async def _restore_revocations(self) -> None:
+        """A server that is added or wiped after etcd has lost a revocation could otherwise never learn of it."""
+        context = self._context
+        while True:
+            await asyncio.sleep(_RESTORATION_INTERVAL_S)
+            if self._find_lost_revocations(context.mirror.get_view(TOKENS).get() or {}):
+                with contextlib.suppress(StoreUnavailableError):
+                    stored, revision = await context.read_record(TOKENS)
+                    if lost := self._find_lost_revocations(stored or {}):
+                        key, value = TOKENS.build_key(), TOKENS.encode((stored or {}) | lost)
+                        await context.get_service(StoreGuard).commit_verified(
+                            Transaction({key: revision}, {key: value})
+                        )
+
+    def _find_lost_revocations(self, stored: dict[str, TokenRecord]) -> dict[str, TokenRecord]:
+        return {
+            digest: record
+            for digest, record in self._records.items()
+            if record.revoked_by and not (digest in stored and stored[digest].revoked_by)
+        }
+
+    async def _write_cache(self) -> None:
         while True:
             await self._changed.wait(_CACHE_RETRY_INTERVAL_S)
             if (records := self._records) != self._cached_records:

@@ -33,3 +33,12 @@ def test_forgotten_token_is_not_valid_while_its_lookup_times_out(api, monkeypatc
     with pytest.raises(UnauthenticatedError):
         api.create_client(token, [api.start_server("second")]).create_token("successor", Role.EXPERT)
     assert not is_token_accepted(api, token, api.endpoint)
+
+
+def test_revocation_that_etcd_has_lost_reaches_a_new_server(api):
+    token = api.client.create_token("former", Role.EXPERT).token
+    snapshot = api.store.take_snapshot()
+    api.client.revoke_token("former")
+    roll_back_store(api, snapshot)
+    endpoint = api.start_server("second")
+    wait_until(lambda: not is_token_accepted(api, token, endpoint))
