@@ -101,6 +101,12 @@ def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec, removed_slots: Itera
     logs |= {slot.slot: set(slot.streams) for slot in old.slots}
     if slots := [slot.slot for slot in new.slots if slot.slot in logs and logs[slot.slot] != set(slot.streams)]:
         yield f"the streams of slot {format_slots(slots)} cannot change, because each has a log; use new slot numbers"
+    for node in new.list_nodes(NodeKind.STORAGE):
+        if (old_node := old.nodes_by_name.get(node.name)) and old_node.disk.path != node.disk.path:
+            yield (
+                f"the path of {node.name} cannot change from {old_node.disk.path!r} to {node.disk.path!r}, because "
+                "its data is in the old directory; drain the server, remove the disk, apply, and add it again"
+            )
     old_members, new_members = (_list_endpoints(spec, NodeKind.ETCD) for spec in (old, new))
     removed, added = dict(old_members - new_members), dict(new_members - old_members)
     for name in sorted(removed.keys() & added.keys()):

@@ -122,3 +122,13 @@ def test_invalid_file_exits_with_file_line_and_cause(api, run_command, tmp_path)
     assert result.exit_code == 2
     assert f"{path}:26: " in result.stderr and "did you mean 'replicas'?" in result.stderr
     assert api.store.revision == revision
+
+
+@pytest.mark.parametrize("new_path", ["mnt/nvme0-runctl", "/mnt/nvme0/runctl"])
+def test_disk_cannot_move_to_a_path_that_gives_the_same_name(api, new_path):
+    def set_disk_path(path):
+        api.apply_edit(lambda config: get_server(config, 1).update(disks=[{"path": "."}, {"path": path}]))
+
+    set_disk_path("mnt/nvme0/runctl")
+    with pytest.raises(CommandRefusedError, match="its data is in the old directory"):
+        set_disk_path(new_path)
