@@ -67,7 +67,9 @@ def parse_notice(document: dict[str, Any]) -> Notice:
     return Notice(
         id=_build_id(document, "subsequent" in markers),
         trigger_time=min(times, default=None),
-        is_test=not _TEST_MARKERS.isdisjoint(markers) or document.get("is_test") is True,
+        is_test=str(document.get("alert_type")).lower().startswith("test")
+        or not _TEST_MARKERS.isdisjoint(markers)
+        or document.get("is_test") is True,
         is_retraction="retraction" in markers,
         kinds=_find_kinds(document, markers),
         warnings=warnings,

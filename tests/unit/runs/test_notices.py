@@ -23,6 +23,7 @@ def parse_sample(name, **overrides):
         ("snews", {}, False, False),
         ("snews", {"alert_type": "UPDATE"}, False, False),
         ("snews", {"alert_type": "TEST COINC_MSG"}, True, False),
+        ("snews", {"alert_type": "TEST_COINC_MSG"}, True, False),
         ("snews", {"alert_type": "RETRACTION"}, False, True),
         ("snews", {"alert_type": "TEST RETRACTION"}, True, True),
         ("gcn", {}, False, False),
