@@ -16,7 +16,8 @@ from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
 from runctl.sim.faults import FaultKind
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs
-from tests.simulation.test_followers import Follower, describe_origin, hold_fault
+from tests.simulation.test_followers import API_HOST, Follower, describe_origin, hold_fault
+from tests.simulation.virtual_cluster import FRONTEND
 
 
 def test_unreadable_backlog_delays_no_batch_of_the_rings(monkeypatch):
@@ -101,5 +102,17 @@ def test_query_for_other_followers_does_not_turn_saved_data_into_a_gap(monkeypat
         source = follower.context.get_service(FollowerReads).saved
         logs = await source.open_logs([LogRange(*followed_log, start_tick, MAX_TICK), *others])
         assert {block.gap_reason for block in await logs[followed_log].read_blocks(start_tick, MAX_TICK)} == {None}
+
+    run_script(play_script)
+
+
+def test_api_server_whose_link_to_a_frontend_is_cut_reads_it_through_a_writer():
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=True)
+        await follower.follow_slots(2)
+        with hold_fault(faults.cut_links, cluster, [API_HOST], [FRONTEND.host]):
+            await follower.follow_slots(3)
+        assert set(map(describe_origin, follower.records[1])) == {"ring"}
 
     run_script(play_script)

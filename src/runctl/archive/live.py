@@ -109,7 +109,7 @@ class LiveSource:
             self._readers_spec = spec
             self._readers = {
                 frontend: RingReader(frontend, list(routes), self._clock, self._frontend_peers, self._saved.peers)
-                for frontend, routes in build_routes(spec, self._server_name).items()
+                for frontend, routes in build_routes(spec, self._server_name, always_relay=True).items()
             }
         return self._readers
 

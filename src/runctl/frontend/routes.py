@@ -12,10 +12,15 @@ from runctl.protocol.frontend import ReadRings, RingData
 Routes = dict[Address, Request[RingData]]
 
 
-def build_routes(spec: ClusterSpec, server_name: str) -> dict[Address, Routes]:
-    """Return the routes from `server_name` to each front-end, the direct one first."""
+def build_routes(spec: ClusterSpec, server_name: str, *, always_relay: bool = False) -> dict[Address, Routes]:
+    """Return the routes from `server_name` to each front-end, the direct one first.
+
+    A front-end that all servers reach over the main network has relays only with `always_relay`.
+    """
     cablings: defaultdict[Address, set[frozenset[str]]] = defaultdict(set)
     data_servers = frozenset(server.name for server in spec.servers if server.data_host)
+    if always_relay and not data_servers:
+        data_servers = frozenset(spec.servers_by_name)
     for slot in spec.slots:
         cablings[slot.frontend].add(spec.cabled_servers.get(slot.slot, data_servers))
     readouts = {node.server.name: node for node in spec.list_nodes(NodeKind.READOUT)}
