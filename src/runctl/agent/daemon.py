@@ -6,6 +6,7 @@ import logging
 import random
 import signal
 import time
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -15,11 +16,12 @@ from runctl.agent.dumps import DumpTracker
 from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.failure_log import FailureLog
 from runctl.agent.fork_server import ForkServer
-from runctl.agent.launcher import AgentSettings
+from runctl.agent.launcher import CLIENT_CONFIG_FILE, AgentSettings
 from runctl.agent.monitor_protocol import Launch, ProcessIdentity, list_socket_addresses
 from runctl.agent.output import get_output_path, read_output
 from runctl.agent.ports import PortAllocator
 from runctl.agent.reboot import RebootCommand
+from runctl.agent.replica_endpoints import keep_endpoints_current
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
@@ -142,6 +144,9 @@ class Agent:
                 self._supervisor = Supervisor(supervision, group, adopted)
                 write_cache = self._cache.run(choose_cache_write_delay(context.spec, context.node.server.name))
                 loops = [self._follow_spec(), self._link.run(), self._relay.run(), self._send_reports(), write_cache]
+                loops.append(
+                    keep_endpoints_current(self._list_client_configs, lambda: self._cache.spec.list_api_endpoints())
+                )
                 tasks = [group.create_task(loop) for loop in loops]
                 await self._exit_requested.wait()
                 if not (is_restart := self._is_restart):
@@ -189,6 +194,9 @@ class Agent:
         record = self._cache.record
         packed_spec = None if self._cache.has_bootstrap_spec else record.packed_spec
         return Launch(identity=identity, packed_spec=packed_spec, spec_generation=record.generation)
+
+    def _list_client_configs(self) -> list[Path]:
+        return [self._settings.get_working_directory(replica.name) / CLIENT_CONFIG_FILE for replica in self._replicas]
 
     def _accept_leadership(self) -> None:
         self._cache.set_marks(self._link.marks)

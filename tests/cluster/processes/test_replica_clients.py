@@ -1,6 +1,8 @@
 """A declared process keeps a working API server."""
 
+from runctl.client.client import Client
 from runctl.sdk.follower_state import decode_state
+from tests.support.declared_processes import wait_for_output
 from tests.support.waiting import wait_until
 
 COUNTER = """
@@ -9,6 +11,20 @@ follower = follow_slots()
 for batch in follower:
     client = follower._data_client
     follower.state["endpoint"] = client._endpoints[client._preferred_index]
+"""
+ALERT_SOURCE = """
+import os, sys, time
+from runctl.client.client import Client
+client = Client.from_file()
+print("ready")
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.1)
+while True:
+    try:
+        print(client.send_alert("burst").disposition)
+        time.sleep(1000)
+    except Exception as error:
+        print(error)
 """
 
 
@@ -27,3 +43,29 @@ def test_follower_leaves_an_api_server_that_cannot_reach_storage(start_cluster):
         return all(ranges[0][0] > expected_tick for ranges in client.get_checkpoint("counter-0").unread.values())
 
     wait_until(has_passed_fault, timeout_s=60)
+
+
+def test_running_process_sends_an_alert_after_every_api_server_has_moved(start_cluster, tmp_path):
+    request_path = tmp_path / "request"
+    process = {"name": "source", "command": ["python3", "-c", ALERT_SOURCE, str(request_path)], "api_role": "alert"}
+    cluster = start_cluster("small", {"processes": [process]})
+    wait_until(lambda: any(item.name == "source-0" and item.pid for item in cluster.client.list_processes()))
+    wait_for_output(cluster, "source-0", "ready")
+    for moves in ({"r3-s2": "r3-s3", "surface-s1": "surface-s2"}, {"r4-s2": "r4-s3"}):
+        config = cluster.read_config()
+        servers = {item["name"]: item for site in config["sites"] for rack in site["racks"] for item in rack["servers"]}
+        for old_name, new_name in moves.items():
+            servers[old_name]["roles"] = [role for role in servers[old_name]["roles"] if role != "api"]
+            servers[new_name]["roles"] = [*servers[new_name]["roles"], "api"]
+        cluster.apply_config(config)
+        cluster.client.close()
+        cluster.client = Client.from_file(cluster.client_config_path)
+        new_names = {f"api-{name}" for name in moves.values()}
+        wait_until(
+            lambda names=new_names: (
+                names <= {item.name for item in cluster.client.list_processes() if item.state == "running"}
+            )
+        )
+        cluster.wait_until_healthy()
+    request_path.touch()
+    wait_until(cluster.client.list_dumps)

@@ -1,0 +1,36 @@
+"""Keeps the API servers' addresses current in the client configurations of running replicas."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from runctl.node.files import write_file_atomically
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_S = 2.0
+
+
+async def keep_endpoints_current(list_paths: Callable[[], list[Path]], list_endpoints: Callable[[], list[str]]) -> None:
+    """The check repeats, because a write can fail, and a launch in progress can still write the old endpoints."""
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        if paths := list_paths():
+            await asyncio.to_thread(_update_files, paths, list_endpoints())
+
+
+def _update_files(paths: list[Path], endpoints: list[str]) -> None:
+    for path in paths:
+        try:
+            # A replica that is starting has not written its whole file yet.
+            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+                config = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+                if config.get("endpoints") != endpoints:
+                    write_file_atomically(path, msgspec.json.encode(config | {"endpoints": endpoints}))
+        except OSError as error:
+            logger.error("cannot update the API endpoints in %s: %s", path, error)
