@@ -42,7 +42,7 @@ def main(arguments: Sequence[str] | None = None) -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         # A character that the terminal's encoding lacks is printed as an escape, as it is on stderr.
         sys.stdout.reconfigure(errors="backslashreplace")
-    GLOBAL_OPTIONS.config_path, GLOBAL_OPTIONS.is_json = None, False
+    GLOBAL_OPTIONS.config_path, GLOBAL_OPTIONS.is_json, GLOBAL_OPTIONS.has_sent_command = None, False, False
     try:
         build_application(_select_commands(arguments))(args=arguments, prog_name="runctl")
     except KeyboardInterrupt:
@@ -161,6 +161,13 @@ def _load_command(name: str) -> Callable[..., None]:
             raise OutcomeUnknownError(
                 f"{error}. This attempt changed nothing, but an earlier one with the same ID may have. "
                 f"Repeat the command with --request-id {request_id}"
+            ) from error
+        except OSError as error:
+            # Exit code 1, as for a closed pipe or a full disk, would say that nothing changed.
+            if not GLOBAL_OPTIONS.has_sent_command:
+                raise
+            raise OutcomeUnknownError(
+                f"the command was sent, but its result cannot be written: {error}. Check its effect before repeating it"
             ) from error
 
     parameters = [

@@ -39,6 +39,7 @@ PartitionOption = Annotated[
 class GlobalOptions:
     config_path: Path | None = None
     is_json: bool = False
+    has_sent_command: bool = False
 
 
 GLOBAL_OPTIONS = GlobalOptions()
@@ -48,7 +49,12 @@ def create_client() -> "Client":
     """Return a client for the cluster that `--config` or RUNCTL_CONFIG names."""
     from runctl.client.client import Client
 
-    return Client.from_file(GLOBAL_OPTIONS.config_path)
+    def record_command() -> None:
+        GLOBAL_OPTIONS.has_sent_command = True
+
+    client = Client.from_file(GLOBAL_OPTIONS.config_path)
+    client.on_command = record_command
+    return client
 
 
 def check_output_file(path: Path) -> None:

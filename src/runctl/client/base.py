@@ -8,7 +8,7 @@ import contextlib
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, wait
 from functools import cache, partial
 from pathlib import Path
@@ -71,6 +71,8 @@ class ClientBase:
     ) -> None:
         """When endpoints fail, the client also tries those that have since been added to `settings_path`."""
         self._settings_path = settings_path
+        # Called before each request that may change the cluster.
+        self.on_command: Callable[[], None] = lambda: None
         self.settings = settings
         self.failover_timeout_s = failover_timeout_s
         try:
@@ -220,6 +222,8 @@ class ClientBase:
         timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> httpx.Response:
         """Send one request, and wait for as long as `endpoint` answers probes."""
+        if method != "GET":
+            self.on_command()
         timeout = httpx.Timeout(timeout_s, connect=probe_timeout_s)
         request = self._http.build_request(method, endpoint + API_PREFIX + target, content=content, timeout=timeout)
         future: Future[httpx.Response] = Future()

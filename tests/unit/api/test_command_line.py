@@ -1,5 +1,8 @@
 """The conventions that all commands share."""
 
+import subprocess
+import sys
+
 import pytest
 
 from runctl.cli.main import main
@@ -99,3 +102,11 @@ def test_notice_with_an_unpaired_surrogate_starts_a_dump(run_command, tmp_path):
     path = tmp_path / "notice.json"
     path.write_text(r'{"id": "n1", "alert_type": "initial", "comment": "truncated \ud83d"}')
     assert run_command("alert", "--file", path, "--json").parse_json()["number"] == 1
+
+
+def test_applied_command_that_cannot_write_its_output_does_not_report_a_refusal(api):
+    command = [sys.executable, "-m", "runctl", "--config", api.client_config_path, "logbook", "add", "text"]
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert len(api.client.list_notes()) == 1
+    assert result.returncode == 3, result.stderr
