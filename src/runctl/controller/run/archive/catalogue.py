@@ -18,6 +18,7 @@ from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import ArchiveFile, FileState
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.slot_ranges import expand_slots
 from runctl.model.ticks import MAX_TICK, Tick
 from runctl.model.timing import SCAN_INTERVAL_S
 
@@ -88,6 +89,26 @@ class Catalogue:
                     return file, tick
                 next_tick = min(next_tick, file_range.start_tick)
         return None, next_tick
+
+    def list_overlapping_files(self, file: ArchiveFile) -> list[ArchiveFile]:
+        """Return the stored files that hold some tick of `file`."""
+        parts = [(part, set(expand_slots(part.slot_ranges))) for part in file.ranges]
+        start_tick, end_tick = min(part.start_tick for part in file.ranges), file.end_tick
+        # The files tile each log, so the search ends for a slot at its first file that reaches `end_tick`.
+        open_slots = set[SlotId]().union(*(slots for _, slots in parts))
+        index, overlapping = bisect_left(self._names_by_end_tick, (start_tick + 1, "")), {}
+        while open_slots and index < len(self._names_by_end_tick):
+            other = self.files[self._names_by_end_tick[index][1]]
+            index += 1
+            for other_part in other.ranges if other.stream is file.stream and other.state is FileState.STORED else ():
+                other_slots = expand_slots(other_part.slot_ranges)
+                for part, slots in parts:
+                    has_common_ticks = part.start_tick < other_part.end_tick and other_part.start_tick < part.end_tick
+                    if has_common_ticks and not slots.isdisjoint(other_slots):
+                        overlapping[other.name] = other
+                if other_part.end_tick >= end_tick:
+                    open_slots.difference_update(other_slots)
+        return list(overlapping.values())
 
     def _add_restored_copy(self, file: ArchiveFile) -> ArchiveFile:
         """A mark in the catalogue is at least as new as the backup's."""

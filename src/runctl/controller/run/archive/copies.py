@@ -1,12 +1,13 @@
 """Brings the catalogue and the archivers' disks into agreement, one file at a time.
 
 A published file is deleted only if it is released, withdrawn, damaged or surplus. One that the catalogue lacks, as
-after a restore of etcd, is added to the catalogue.
+after a restore of etcd, is added to the catalogue unless other files hold its ticks.
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -17,9 +18,9 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
-from runctl.model.blocks import LogId
+from runctl.model.blocks import LogId, LogRange
 from runctl.model.formatting import format_count
-from runctl.model.ticks import MIN_TICK, Tick, clip_ranges
+from runctl.model.ticks import MIN_TICK, Tick, clip_ranges, subtract_ranges
 from runctl.protocol.archive import CopyState
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
@@ -48,6 +49,8 @@ class CopyReconciler:
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
         self.at_risk_files: list[ArchiveFile] = []
+        # The published files that stay out of the catalogue, and on their disks until their replacements are protected.
+        self._replaced_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
         trims.listeners.append(self._record_trim)
         for key, tick in trims.values.items():
@@ -72,8 +75,9 @@ class CopyReconciler:
 
     async def reconcile_copies(self) -> None:
         underreplicated_files: list[ArchiveFile] = []
-        for index, name in enumerate(sorted(self._catalogue.unsettled_names)):
+        for index, name in enumerate(sorted(self._catalogue.unsettled_names | self._replaced_names)):
             self._catalogue.unsettled_names.discard(name)
+            self._replaced_names.discard(name)
             holders = [view for view in self._pool.views.values() if name in view.copies]
             if holders and name not in self._catalogue.files:
                 await self._catalogue_file(name, holders)
@@ -133,11 +137,22 @@ class CopyReconciler:
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file
-        if all(view.copies[name].state is CopyState.STAGED for view in holders) and self._overlaps_archive(file):
-            for view in holders:
-                view.add_order(view.delete_names, name)
+        if all(view.copies[name].state is CopyState.STAGED for view in holders):
+            is_replaced = can_delete = self._overlaps_archive(file)
         else:
+            # A disk can return with a file that was withdrawn and archived again while the disk was away.
+            others = self._catalogue.list_overlapping_files(file)
+            is_replaced = bool(others) and not any(
+                part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK)
+                for part in _iterate_uncovered_ranges(file, filterfalse(self.has_no_usable_copy, others))
+            )
+            can_delete = is_replaced and not any(_iterate_uncovered_ranges(file, filter(self.is_protected, others)))
+        if not is_replaced:
             await self._catalogue.commit_files({name: file})
+            return
+        self._replaced_names.add(name)
+        for view in holders if can_delete else ():
+            view.add_order(view.delete_names, name)
 
     def _overlaps_archive(self, file: ArchiveFile) -> bool:
         archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
@@ -227,6 +242,13 @@ class CopyReconciler:
 
     def _record_trim(self, key: str, _old: Tick | None, tick: Tick | None) -> None:
         self.trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
+
+
+def _iterate_uncovered_ranges(file: ArchiveFile, others: Iterable[ArchiveFile]) -> Iterator[LogRange]:
+    covered = collect_log_ranges(others)
+    for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
+        for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ())):
+            yield LogRange(slot, stream, *ticks)
 
 
 def _measure_silence(view: ArchiverView) -> float:
