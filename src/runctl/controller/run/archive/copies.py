@@ -172,7 +172,7 @@ class CopyReconciler:
         current = sorted((view for view in intact if view.is_current), key=lambda view: view.member.node.name)
         staged = [view for view in holders if view.is_current and view.copies[file.name].state is CopyState.STAGED]
         if len(current) >= replica_count and sum(view.is_current for view in holders) > replica_count:
-            self._delete_surplus_copies(file.name, holders, current[:replica_count])
+            self._delete_surplus_copies(file.name, holders, _order_by_rack_diversity(current)[:replica_count])
             return False
         for view in holders:
             view.cancel_verification(file.name)
@@ -249,6 +249,12 @@ def _iterate_uncovered_ranges(file: ArchiveFile, others: Iterable[ArchiveFile]) 
     for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
         for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ())):
             yield LogRange(slot, stream, *ticks)
+
+
+def _order_by_rack_diversity(views: list[ArchiverView]) -> list[ArchiverView]:
+    """Move the first of `views` in each rack ahead of the others."""
+    racks = [view.member.node.server.rack for view in views]
+    return sorted(views, key=lambda view: view is not views[racks.index(view.member.node.server.rack)])
 
 
 def _measure_silence(view: ArchiverView) -> float:

@@ -84,12 +84,13 @@ class TaskAssigner:
         return view
 
     def _assign_copy(self, file: ArchiveFile, idle: list[ArchiverView]) -> ArchiverView | None:
-        targets = [
+        candidates = [
             view
-            for view in idle
+            for view in self._pool.list_available_views()
             if view.free_bytes >= file.size_bytes
             and (file.name not in view.copies or view.copies[file.name].state is CopyState.DAMAGED)
         ]
+        targets = [view for view in idle if view in candidates]
         sources = [view for view in self._pool.list_holders(file) if view.is_current] if targets else []
         if not sources or any(task.name == file.name for task in self._pool.list_awaited_tasks()):
             return None
@@ -99,6 +100,9 @@ class TaskAssigner:
             return view.is_slow, view.has_failed_recently, view.member.node.server.rack in racks
 
         target = min(targets, key=rank_target)
+        # A busy archiver in another rack is worth the wait, unless it is slow or failing.
+        if target.member.node.server.rack in racks and not all(any(rank_target(view)) for view in candidates):
+            return None
         # The sources take turns, because the previous one may be the cause of a failure.
         source = sources[self._pool.copy_attempt_counts[file.name] % len(sources)]
         self._pool.copy_attempt_counts[file.name] += 1
