@@ -84,13 +84,18 @@ def _collect_slots(groups: tuple[SlotGroup, ...]) -> frozenset[SlotId]:
 
 
 def list_overlapping_spans(file: ArchiveFile, spans: Iterable[Span]) -> list[Span]:
+    """The `not_requested` records after the file's `stop_tick` count, because a late alert's dump can begin in them."""
+    end_tick = file.end_tick
     return [
         span
         for span in spans
-        if span.start_tick < file.stop_tick
+        if span.start_tick < end_tick
         and file.start_tick < span.stop_tick
         and span.stream is file.stream
-        and any(not span.slots.isdisjoint(expand_slots(file_range.slot_ranges)) for file_range in file.ranges)
+        and any(
+            span.start_tick < part.end_tick and not span.slots.isdisjoint(expand_slots(part.slot_ranges))
+            for part in file.ranges
+        )
     ]
 
 

@@ -1,8 +1,13 @@
-"""A file that returns after its ticks were archived again."""
+"""Files that overlap other files, or a later dump."""
 
-from runctl.protocol.archive import CopyState
+from msgspec.structs import replace
+
+from runctl.controller.archive_planning import Span, list_overlapping_spans
+from runctl.model.ticks import to_ticks
+from runctl.protocol.archive import CopyState, FileSelection, ReleaseArchiveFiles
+from tests.support.run_control import build_slot
 from tests.support.storage_node import run_in_loop
-from tests.unit.controller.test_archive_copies import FILE, build_file, create_surface_with_trimmed_file
+from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
 
 RETURNED_FILE = build_file("returned.hdf5", 0, 150)
 
@@ -26,3 +31,18 @@ async def test_returned_file_is_catalogued_if_it_alone_holds_trimmed_ticks():
     await surface.report_copies(RETURNED_FILE, CopyState.PUBLISHED)
     assert RETURNED_FILE in await surface.read_stored_files()
     assert not surface.views[0].delete_names
+
+
+def test_file_holds_a_dump_that_begins_in_its_trailing_unrequested_ticks():
+    spans = [Span(tick, 200, FILE.stream, frozenset({0}), is_dump=True, number=2) for tick in (80, 100)]
+    assert list_overlapping_spans(replace(FILE, stop_tick=50), spans) == spans[:1]
+
+
+@run_in_loop
+async def test_file_is_kept_while_a_late_alert_can_reach_its_trailing_unrequested_ticks():
+    surface, file = Surface(), replace(build_file("drill.hdf5", 0, 2**62 - to_ticks(1)), stop_tick=100)
+    surface.membership.set_spec(replace(surface.membership.spec, slots=(build_slot(0, "m1"),)))
+    await surface.catalogue.load_files()
+    await surface.report_copies(file, CopyState.PUBLISHED, CopyState.PUBLISHED)
+    request = ReleaseArchiveFiles(FileSelection((file.name,)), "admin", "test")
+    assert list((await surface.router.dispatch_message(None, request)).kept) == [file.name]

@@ -142,8 +142,8 @@ class ReleaseService:
 
     def _describe_lookback_hold(self, file: ArchiveFile) -> str:
         spec = self._membership.spec
-        present_tick = self._clock.get_confirmed_tick() or file.stop_tick
-        remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.stop_tick)
+        present_tick = self._clock.get_confirmed_tick() or file.end_tick
+        remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.end_tick)
         slots = (spec.slots_by_id.get(log_range.slot) for log_range in iterate_log_ranges(file.stream, file.ranges))
         if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):
             return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
