@@ -44,6 +44,8 @@ from runctl.runs.tables import DUMPS, RUNS
 MAX_RANGE_SIZE = 200_000
 # The work between two turns of the event loop.
 _COVERAGES_PER_STEP = 200
+# The fields of a record that hold an operator's values, whose large integers are not ticks.
+_PARAMETER_KEYS = ("parameters", "parameter_overrides")
 
 
 async def build_read_plan(
@@ -204,7 +206,7 @@ def _select_slots(records: Sequence[CaptureRecord], label: str, selection: DataS
 def _convert_ticks(value: Any) -> Any:
     """Replace the ticks in a JSON value, which exceed 2^53, with decimal strings, and MAX_TICK with null."""
     if isinstance(value, dict):
-        return {key: _convert_ticks(item) for key, item in value.items()}
+        return {key: item if key in _PARAMETER_KEYS else _convert_ticks(item) for key, item in value.items()}
     if isinstance(value, list | tuple):
         return list(map(_convert_ticks, value))
     if isinstance(value, int) and value > 2**53:
