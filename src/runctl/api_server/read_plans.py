@@ -47,6 +47,9 @@ _COVERAGES_PER_STEP = 200
 # The fields of a record that hold an operator's values, whose large integers are not ticks.
 _PARAMETER_KEYS = ("parameters", "parameter_overrides")
 
+# By slot, stream and module.
+_Coverages = dict[tuple[SlotId, Stream, str], list[tuple[CaptureRecord, Coverage]]]
+
 
 async def build_read_plan(
     context: ApiContext, source: DataSource, selection: DataSelection
@@ -54,34 +57,45 @@ async def build_read_plan(
     is_range = selection.run is None and selection.dump is None
     plan, records = await (_select_range if is_range else _select_record)(context, selection)
     slots = _select_slots(records, "the time range" if is_range else f"{plan.kind} {plan.number}", selection)
-    modules: dict[SlotId, str] = {}
-    coverages: dict[LogId, list[tuple[CaptureRecord, Coverage]]] = defaultdict(list)
-    for record in records:
-        for group, group_slots in group_equivalent_slots(record):
-            for stream, coverage in compute_coverage(record, group_slots[0]).items():
-                for slot in slots.intersection(group_slots):
-                    modules[slot] = group.module
-                    coverages[slot, stream].append((record, coverage))
-    logs = await source.open_logs([LogRange(*log, plan.start_tick, plan.stop_tick) for log in coverages])
+    coverages = _collect_coverages(records, slots)
+    keys = sorted(key for key in coverages if selection.module in (None, key[2]))
+    logs = await source.open_logs([LogRange(slot, stream, plan.start_tick, plan.stop_tick) for slot, stream, _ in keys])
 
-    def plan_log(slot: SlotId, stream: Stream) -> PlannedLog:
+    def plan_log(slot: SlotId, stream: Stream, module: str) -> PlannedLog:
         unsaved = _list_unsaved_ranges(logs.get((slot, stream)), context.spec.grid_ticks)
-        gaps = _list_intended_gaps([coverage for _, coverage in coverages[slot, stream]])
+        gaps = _list_intended_gaps([coverage for _, coverage in coverages[slot, stream, module]])
         pending: list[TickRange] = []
-        for record, coverage in coverages[slot, stream]:
+        for record, coverage in coverages[slot, stream, module]:
             record_pending = intersect_ranges(clip_ranges(coverage.requested, MIN_TICK, plan.stop_tick), unsaved)
             if record_pending and record.is_settled:
                 raise UnavailableError(f"the controller has not learned the saved tick of slot {slot} yet; try again")
             pending += record_pending
         gaps += [Gap(*ticks, GapReason.PENDING) for ticks in merge_ranges(pending)]
         masked_gaps = list(map(PlannedGap.model_validate, clip_gaps(sorted(gaps), plan.start_tick, plan.stop_tick)))
-        return PlannedLog(slot=slot, module=modules[slot], stream=stream, masked_gaps=masked_gaps)
+        return PlannedLog(slot=slot, module=module, stream=stream, masked_gaps=masked_gaps)
 
-    for index, log in enumerate(sorted(coverages), start=1):
-        plan.logs.append(plan_log(*log))
+    for index, key in enumerate(keys, start=1):
+        plan.logs.append(plan_log(*key))
         if index % max(1, _COVERAGES_PER_STEP // len(records)) == 0:
             await asyncio.sleep(0)
     return plan, logs
+
+
+def _collect_coverages(records: Sequence[CaptureRecord], slots: set[SlotId]) -> _Coverages:
+    """A slot can change its module between records. Each tick belongs to the module of the first that requests it."""
+    coverages: _Coverages = defaultdict(list)
+    modules: dict[LogId, set[str]] = defaultdict(set)
+    for record in records:
+        for group, group_slots in group_equivalent_slots(record):
+            for stream, coverage in compute_coverage(record, group_slots[0]).items():
+                for slot in slots.intersection(group_slots):
+                    own_coverage = coverage
+                    for module in modules[slot, stream] - {group.module}:
+                        taken = [ticks for _, other in coverages[slot, stream, module] for ticks in other.requested]
+                        own_coverage = Coverage(subtract_ranges(own_coverage.requested, taken), coverage.intended_gaps)
+                    modules[slot, stream].add(group.module)
+                    coverages[slot, stream, group.module].append((record, own_coverage))
+    return coverages
 
 
 def _list_intended_gaps(coverages: Sequence[Coverage]) -> list[Gap]:
