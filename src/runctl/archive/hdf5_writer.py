@@ -15,6 +15,7 @@ from crc32c import crc32c
 from h5py import h5a, h5d, h5g, h5p, h5s, h5t
 from numpy.typing import NDArray
 
+from runctl.archive.hdf5_output import DeferredErrorFile
 from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, get_fragment_table
 from runctl.model.blocks import Block, LogId
 from runctl.model.gaps import Gap, merge_gaps
@@ -56,8 +57,9 @@ class Hdf5Writer:
     """Memory use is proportional to the number of unfinished logs, not to their size."""
 
     def __init__(self, path: Path) -> None:
+        self._output = DeferredErrorFile(path)
         # HDF5 1.10 can read this format, and its metadata has checksums.
-        self._file = h5py.File(path, "x", libver=("v110", "v110"), locking=False, rdcc_nbytes=0)
+        self._file = h5py.File(self._output, "w", libver=("v110", "v110"), locking=False, rdcc_nbytes=0)
         self._file.attrs["format_version"] = FORMAT_VERSION
         self._slots_group = self._file.create_group("slots")
         self._logs: dict[LogId, _LogWriter] = {}
@@ -70,9 +72,11 @@ class Hdf5Writer:
             group = h5py.Group(h5g.create(self._slots_group.id, name, _LINK_PROPERTIES, properties))
             self._logs[log] = _LogWriter(group, block.start_tick)
         self._logs[log].append_block(block)
+        self._output.raise_write_error()
 
     def finish_log(self, slot: SlotId, stream: Stream) -> None:
         self._logs.pop((slot, stream)).finish_datasets()
+        self._output.raise_write_error()
 
     def get_file_size(self) -> int:
         return int(self._file.id.get_filesize())
@@ -81,7 +85,9 @@ class Hdf5Writer:
         self._file.attrs.update(attributes)
 
     def close(self) -> None:
-        self._file.close()
+        with self._output:
+            self._file.close()
+        self._output.raise_write_error()
 
 
 class _LogWriter:

@@ -100,3 +100,32 @@ def test_example_reader_draws_a_plot(tmp_path):
     command = [sys.executable, EXAMPLE_PATH, SAMPLE_PATH, "--output", tmp_path / "rate.png"]
     assert "ring_overrun" in subprocess.run(command, check=True, capture_output=True, text=True).stdout
     assert (tmp_path / "rate.png").read_bytes().startswith(b"\x89PNG")
+
+
+WRITE_UNTIL_ERROR = """
+import resource, sys
+from contextlib import closing
+from pathlib import Path
+from runctl.archive.hdf5_writer import Hdf5Writer
+from tests.support.archive import build_block
+
+blocks = [build_block(0, 200, slot, max_size=400_000 if slot == 5 else 2000) for slot in range(24)]
+for limit_bytes in [0, 1000, *range(5000, 300_000, 20_000), *range(300_000, 9_000_000, 290_000)]:
+    resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, resource.getrlimit(resource.RLIMIT_FSIZE)[1]))
+    path = Path(sys.argv[1], f"{limit_bytes}.hdf5")
+    try:
+        with closing(Hdf5Writer(path)) as writer:
+            for block in blocks:
+                writer.append_block(block)
+                writer.finish_log(block.slot, block.stream)
+        assert sum(block.size_bytes for block in blocks) < path.stat().st_size < limit_bytes
+    except OSError:
+        pass
+    path.unlink()
+"""
+
+
+def test_failed_write_raises_os_error_and_does_not_crash_the_process(tmp_path):
+    command = [sys.executable, "-B", "-c", WRITE_UNTIL_ERROR, tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True, cwd=Path(__file__).parents[3])
+    assert (result.returncode, result.stderr[-500:]) == (0, "")
