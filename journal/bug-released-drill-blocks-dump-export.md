@@ -10,6 +10,6 @@
 **Fix.** Both use the end of the file's ranges. The file is kept as one that also holds the dump, and `get files` and `download` include it. The records before a file's data
 still do not count: the first file of a slot that was excluded from earlier runs would belong to all of them.
 
-**Test.** The last two of `tests/unit/controller/test_archive_overlaps.py`.
+**Test.** The last two of `tests/unit/controller/test_archive_overlaps.py`. The tester's script now stops at its `release`, which is refused for that reason.
 
 **Cost.** Such a file of the drill stays until the dump is released too.

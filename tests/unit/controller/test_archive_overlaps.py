@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
+from runctl.controller.run.archive.requests import _describe_unselected_span
 from runctl.model.ticks import to_ticks
 from runctl.protocol.archive import CopyState, FileSelection, ReleaseArchiveFiles
 from tests.support.run_control import build_slot
@@ -35,7 +36,10 @@ async def test_returned_file_is_catalogued_if_it_alone_holds_trimmed_ticks():
 
 def test_file_holds_a_dump_that_begins_in_its_trailing_unrequested_ticks():
     spans = [Span(tick, 200, FILE.stream, frozenset({0}), is_dump=True, number=2) for tick in (80, 100)]
-    assert list_overlapping_spans(replace(FILE, stop_tick=50), spans) == spans[:1]
+    file = replace(FILE, stop_tick=50)
+    overlapping = list_overlapping_spans(file, spans)
+    assert overlapping == spans[:1]
+    assert "also holds dump 2" in _describe_unselected_span(file, overlapping, FileSelection(dump_numbers=(1,)))
 
 
 @run_in_loop
