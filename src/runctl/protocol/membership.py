@@ -126,6 +126,8 @@ class StorageReport(Message, kw_only=True):
     backlog_bytes: int = 0
     write_bytes_per_s: float = 0.0
     sync_latency_s: float = 0.0
+    # The lowest `sync_latency_s` of the latest few seconds, which one late sync does not raise.
+    sustained_latency_s: float = 0.0
     stale_write_count: int = 0
     damaged_logs: list[LogId] = []
 

@@ -1,6 +1,7 @@
 """The storage daemon: connects the service to the network and to the controllers."""
 
 import asyncio
+from collections import deque
 from contextlib import closing, suppress
 
 from runctl.capacity.probes import add_probe_handlers
@@ -36,6 +37,7 @@ from runctl.transport.peers import PeerPool
 
 REPORT_INTERVAL_S = 1.0
 SETTINGS_TIMEOUT_S = 2.0
+SUSTAINED_LATENCY_REPORT_COUNT = 3
 # The weight of the latest interval in the reported write rate.
 RATE_SMOOTHING = 0.3
 
@@ -64,9 +66,11 @@ class StorageDaemon:
         self._cells = CellLinks(context, self._link, self._router)
         self._router.add(JoinCell, self._cells.join_cell)
         self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
+        self.service.committer.slow_latency_s = context.spec.flush_interval_s
         self.service.committer.on_commit = self._report_state_change
         self._reported_state = (space.min_priority, False, False, False)
         self._write_bytes_per_s = 0.0
+        self._reported_latencies_s = deque([0.0], maxlen=SUSTAINED_LATENCY_REPORT_COUNT)
 
     async def run(self) -> None:
         context, service = self._context, self.service
@@ -114,6 +118,7 @@ class StorageDaemon:
             backlog_bytes=service.log.compute_backlog_bytes(),
             write_bytes_per_s=self._write_bytes_per_s,
             sync_latency_s=service.committer.get_sync_latency(),
+            sustained_latency_s=min(self._reported_latencies_s),
             stale_write_count=service.stale_write_count,
             damaged_logs=list(service.log.index.damaged_ranges),
         )
@@ -133,6 +138,7 @@ class StorageDaemon:
             await asyncio.sleep(REPORT_INTERVAL_S)
             bytes_per_s = (self.service.log.written_bytes - start_bytes) / (loop.time() - start_time)
             self._write_bytes_per_s += RATE_SMOOTHING * (bytes_per_s - self._write_bytes_per_s)
+            self._reported_latencies_s.append(self.service.committer.get_sync_latency())
             self._cells.broadcast(self.build_report())
 
     async def _poll_settings(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -35,6 +36,7 @@ SLOW_COMMIT_S = 0.5
 # The time that a large commit needs at this rate is not latency, or every saturated disk would count as slow.
 MIN_DISK_BYTES_PER_S = 10e6
 LATENCY_WINDOW_S = 30.0
+SLOW_DISK_SAMPLE_INTERVAL_S = 2.0
 LATENCY_SAMPLE_COUNT = 5
 
 
@@ -80,6 +82,8 @@ class GroupCommitter:
         self._changed = Signal()
         self._retry_lock = asyncio.Lock()
         # The end time and the duration of the latest commits.
+        # While commits take longer than this, an idle disk goes on being measured.
+        self.slow_latency_s = math.inf
         self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         # The duration of the latest commit, and the payload of all commits that were running when it ended.
         self._last_commit_s, self._last_commit_bytes = 0.0, 0
@@ -166,6 +170,9 @@ class GroupCommitter:
         """Writers leave a disk after one late commit, which is too few to raise the median."""
         end_time, last_s = self._latencies[-1] if self._latencies else (0.0, 0.0)
         idle_s = self._loop.time() - end_time
+        # Writers avoid a slow disk, so its samples would expire, and it would count as a spare until it was needed.
+        if idle_s > SLOW_DISK_SAMPLE_INTERVAL_S and max(last_s, self.get_sync_latency()) > self.slow_latency_s:
+            return True
         # The median may be the commit during which the disk became slow, so lateness is judged by the fastest.
         is_late = any(last_s > 2 * duration_s for _, duration_s in self._latencies)
         return SLOW_COMMIT_S < idle_s < LATENCY_WINDOW_S and is_late and last_s > 1.1 * self.get_sync_latency()

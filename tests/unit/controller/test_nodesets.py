@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from runctl.controller.cell.slots.nodesets import NodesetAllocator, NodesetSelector
-from runctl.controller.servers.storage_nodes import StorageNode
+from runctl.controller.servers.storage_nodes import LatencyClass, StorageNode
 from runctl.model.identifiers import Address
 from runctl.protocol.storage import Priority
 from tests.support.leases import build_replicas
@@ -80,6 +80,7 @@ NODE_FIELDS = st.fixed_dictionaries(
         "boot_id": st.none(),
         "min_priority": st.sampled_from(Priority),
         "is_draining": st.booleans(),
+        "latency_class": st.sampled_from(LatencyClass),
     },
 )
 

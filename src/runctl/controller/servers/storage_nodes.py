@@ -1,6 +1,7 @@
 """The state of the storage nodes, as placement and repair see it."""
 
 from collections.abc import Iterable
+from enum import IntEnum
 
 from msgspec import Struct
 
@@ -8,10 +9,25 @@ from runctl.controller.servers.membership import Membership
 from runctl.model.directives import Directives
 from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, Incarnation, NodeKind
+from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.storage import Priority
 
 # A node that this controller may merely have failed to hear counts as down after this much silence.
 UNKNOWN_STATE_TIMEOUT_S = 5.0
+
+
+class LatencyClass(IntEnum):
+    NORMAL = 0
+    # Writers leave the node while others are faster.
+    SLOW = 1
+    # An append may wait for two syncs, after which its writer counts the node as unreachable.
+    STALLING = 2
+
+
+def classify_latency(latency_s: float, flush_interval_s: float) -> LatencyClass:
+    if latency_s > STALL_TIMEOUT_S / 2:
+        return LatencyClass.STALLING
+    return LatencyClass.SLOW if latency_s > flush_interval_s else LatencyClass.NORMAL
 
 
 class StorageNode(Struct, frozen=True, gc=False):
@@ -27,6 +43,7 @@ class StorageNode(Struct, frozen=True, gc=False):
     # Its boot ID while it has been silent for less than the eviction timeout.
     silent_boot_id: Incarnation | None = None
     server: str | None = None
+    latency_class: LatencyClass = LatencyClass.NORMAL
 
     @property
     def replica(self) -> StorageReplica:
@@ -104,6 +121,9 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 server=node.server.name,
                 boot_id=member.incarnation if is_working else None,
                 min_priority=report.min_priority if report else Priority.RUN,
+                latency_class=classify_latency(
+                    report.sustained_latency_s if report else 0.0, membership.timing.flush_interval_s
+                ),
                 is_draining=is_released or node.server.name in directives.draining_servers,
                 is_declared_lost=node.name in directives.lost_nodes,
                 silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,

@@ -2,15 +2,13 @@
 
 A nodeset has `replica_count` + SPARE_NODE_COUNT nodes in distinct racks that take dumps, as far as the cluster has
 them. If some of them have no space for runs, it also lists nodes that do. Run data thus converges on the last nodes
-with space, while dumps stay spread over all.
+with space, while dumps stay spread over all. A slow node is replaced only if the nodeset has no spare without it.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 
-from runctl.controller.servers.storage_nodes import (
-    StorageNode,
-)
+from runctl.controller.servers.storage_nodes import LatencyClass, StorageNode
 from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import SlotId
 from runctl.protocol.storage import Priority
@@ -30,7 +28,8 @@ class NodesetSelector:
         self.replica_count = replica_count
         self._size = replica_count + SPARE_NODE_COUNT
         self._ratings: dict[Nodeset, tuple[int, ...]] = {}
-        self._best_rating = self._rate_nodeset(self.select_nodeset(Counter(), ""))
+        self._best_nodeset = self._build_nodeset(Counter(), "")
+        self._best_rating = self._rate_nodeset(self._best_nodeset)
 
     def list_working_nodes(self, nodeset: Iterable[StorageReplica]) -> list[StorageNode]:
         pairs = [(self._nodes.get(replica.node), replica) for replica in nodeset]
@@ -40,7 +39,8 @@ class NodesetSelector:
         return self._best_rating[0] == self.replica_count and self._rate_nodeset(nodeset) < self._best_rating
 
     def has_spare_node(self, nodeset: Nodeset, unreachable_nodes: Container[str] = ()) -> bool:
-        racks = {node.rack for node in self.list_working_nodes(nodeset) if node.name not in unreachable_nodes}
+        nodes = [node for node in self.list_working_nodes(nodeset) if node.latency_class < LatencyClass.STALLING]
+        racks = {node.rack for node in nodes if node.name not in unreachable_nodes}
         return len(racks) > self.replica_count
 
     def is_ideal(self, nodeset: Nodeset) -> bool:
@@ -51,6 +51,12 @@ class NodesetSelector:
 
         The first copyset avoids `writer_domain`, so that a standby that starts does not meet a dead node too.
         """
+        nodeset = self._build_nodeset(loads, writer_domain)
+        # Among full and slow nodes, `loads` can cost a power row. Such a nodeset would be replaced again and again.
+        nodeset = self._best_nodeset if self.can_improve(nodeset) else nodeset
+        return self._include_local_node(nodeset, loads, writer_server)
+
+    def _build_nodeset(self, loads: Counter[str], writer_domain: str) -> Nodeset:
         chosen = self.extend_copyset([], self._size, Priority.DUMP, loads, writer_domain)
         for_runs = [node for node in chosen if node.min_priority is Priority.RUN]
         if len(for_runs) < len(chosen):
@@ -59,7 +65,7 @@ class NodesetSelector:
         chosen = [node for index, node in enumerate(chosen) if index < self.replica_count or not node.is_draining]
         if len(chosen) < self.replica_count:
             return ()
-        return self._include_local_node(tuple(node.replica for node in chosen), loads, writer_server)
+        return tuple(node.replica for node in chosen)
 
     def _include_local_node(self, nodeset: Nodeset, loads: Counter[str], writer_server: str) -> Nodeset:
         """Replace a spare node with a node of `writer_server`, unless that lowers the rating of `nodeset`.
@@ -85,7 +91,14 @@ class NodesetSelector:
         def rank_node(node: StorageNode) -> tuple[float, ...]:
             shares_row = node.row is not None and node.row in [other.row for other in chosen]
             is_avoided = (node.row or node.rack) == avoided_domain
-            return node.is_draining, node.min_priority > priority, shares_row, is_avoided, loads[node.name]
+            return (
+                node.is_draining,
+                node.min_priority > priority,
+                node.latency_class,
+                shares_row,
+                is_avoided,
+                loads[node.name],
+            )
 
         while len(chosen) < count:
             racks = {node.rack for node in chosen}
@@ -94,6 +107,13 @@ class NodesetSelector:
                 break
             chosen.append(best)
         return chosen
+
+    def _count_fast_racks(self, nodes: Sequence[StorageNode]) -> Iterator[int]:
+        """Count the racks that take dumps, and runs, below each latency class, up to a copyset and one spare."""
+        for priority in (Priority.DUMP, Priority.RUN):
+            for limit in (LatencyClass.STALLING, LatencyClass.SLOW):
+                racks = {node.rack for node in nodes if node.min_priority <= priority and node.latency_class < limit}
+                yield min(len(racks), self.replica_count + 1)
 
     def _rate_nodeset(self, nodeset: Nodeset) -> tuple[int, ...]:
         """Higher is better. A node that has just gone silent still counts, unless no copyset works without it."""
@@ -116,6 +136,7 @@ class NodesetSelector:
             has_needless_node = dead_count > 0 and len(domain_sets[0]) > self.replica_count
             self._ratings[nodeset] = (
                 min(len({node.rack for node in working}), self.replica_count),
+                *self._count_fast_racks(staying),
                 *(min(len(domains), self._size) for domains in domain_sets),
                 -sum(node.is_draining for node in nodes),
                 not has_needless_node,

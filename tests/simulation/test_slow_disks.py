@@ -1,0 +1,58 @@
+"""A slow disk does not count as the spare that a rack's loss needs."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.model.health import Health
+from runctl.model.leases import WriterRole
+from runctl.protocol.queries import GetHealth
+from tests.simulation import scenario
+from tests.simulation.test_fencing_rules import cut_power
+from tests.simulation.virtual_cluster import use_two_replicas
+
+
+def use_three_storage_racks(spec, has_second_disk):
+    spec = use_two_replicas(spec)
+    servers = [replace(server, rack="rack0") if server.name == "s3" else server for server in spec.servers]
+    return replace(spec, servers=tuple(server for server in servers if has_second_disk or server.name != "s3"))
+
+
+def list_leased_nodes(cluster):
+    leases = [cluster.read_slot_record(slot).find_lease(WriterRole.OWNER) for slot in cluster.spec.slots_by_id]
+    return {replica.node for lease in leases for replica in lease.nodeset}
+
+
+@pytest.mark.parametrize("latency_s", [0.1, 10])
+def test_slow_disk_is_replaced_by_another_of_its_rack(latency_s):
+    async def play_script(cluster, _operator):
+        slow_node = min(list_leased_nodes(cluster) & {"storage-s0", "storage-s3"})
+        cluster.disks[slow_node].get_latency = lambda: latency_s
+        with cut_power(cluster, ["storage-s2"]):
+            await asyncio.sleep(15)
+            assert slow_node not in list_leased_nodes(cluster)
+        cluster.disks[slow_node].get_latency = lambda: 0.001
+        await asyncio.sleep(2 * latency_s)
+
+    scenario.run_script(play_script, max_age_s=5, edit_spec=partial(use_three_storage_racks, has_second_disk=True))
+
+
+def test_health_is_at_risk_for_as_long_as_an_avoided_disk_is_the_only_spare():
+    async def list_risks(operator):
+        conditions = (await operator.controller.call(GetHealth())).conditions
+        return [condition.key for condition in conditions if condition.health is not Health.HEALTHY]
+
+    async def play_script(cluster, operator):
+        slow_node = cluster.read_slot_record(0).find_lease(WriterRole.OWNER).nodeset[0].node
+        cluster.disks[slow_node].get_latency = lambda: 2
+        await asyncio.sleep(5)
+        for _ in range(50):
+            assert "slots_unprotected" in await list_risks(operator)
+            await asyncio.sleep(1)
+        cluster.disks[slow_node].get_latency = lambda: 0.001
+        await asyncio.sleep(20)
+        assert not await list_risks(operator)
+
+    scenario.run_script(play_script, edit_spec=partial(use_three_storage_racks, has_second_disk=False))
