@@ -7,9 +7,9 @@ from collections.abc import Iterable, Iterator
 from msgspec import Struct
 
 from runctl.model.formatting import format_bytes, format_count
-from runctl.model.health import format_slots
+from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.spec import ClusterSpec, ServerSpec
+from runctl.model.spec import ClusterSpec, NodeSpec, ServerSpec
 
 # For each time that a process receives or sends a byte, and that a storage node stores one.
 READOUT_CPU_S_PER_BYTE = 1.6e-9 / 3
@@ -52,9 +52,15 @@ def compute_sizing(spec: ClusterSpec) -> Sizing:
         disk_bytes_per_s=max(DISK_BYTES_PER_S, *(slot.dump_bytes_per_s / UTILIZATION for slot in spec.slots)),
         link_count=link_count,
         network_bytes_per_s=network_bytes_per_s,
-        # A node reserves at most half of its disk.
-        storage_bytes=round(2 * spec.dump_reserve_bytes * storage_racks.total()),
+        storage_bytes=sum(size for _, size in _iterate_required_capacities(spec)),
     )
+
+
+def _iterate_required_capacities(spec: ClusterSpec) -> Iterator[tuple[NodeSpec, int]]:
+    """A node reserves at most half of its disk."""
+    for cell_spec in map(spec.select_cell, spec.cell_ids):
+        for node in cell_spec.list_nodes(NodeKind.STORAGE):
+            yield node, 2 * cell_spec.dump_reserve_bytes
 
 
 def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
@@ -68,6 +74,12 @@ def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
         yield f"the file has {format_count(len(nodes), 'storage disk')}, and needs {sizing.disk_count}"
     if (capacity_bytes := sum(node.disk_capacity_bytes or math.inf for node in nodes)) < sizing.storage_bytes:
         yield f"the storage disks may use {format_bytes(capacity_bytes)}, and need {format_bytes(sizing.storage_bytes)}"
+    elif sizes := {
+        node.disk_name: size
+        for node, size in _iterate_required_capacities(spec)
+        if (node.disk_capacity_bytes or math.inf) < size
+    }:
+        yield f"the storage disks {format_names(list(sizes))} each need {format_bytes(max(sizes.values()))}"
     servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]
     if (core_count := sum(server.cpus or math.inf for server in servers)) < sizing.core_count:
         yield f"the readout and storage servers have {core_count:g} cpus, and need {sizing.core_count}"

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.servers.storage_nodes import count_writable_domains, list_storage_nodes
+from runctl.controller.servers.storage_nodes import compute_required_reserve, count_writable_domains, list_storage_nodes
 from runctl.model.directives import Directives
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import Condition, Health, format_names
@@ -101,16 +101,17 @@ def list_disk_conditions(membership: Membership, directives: Directives) -> Iter
         if servers := [server for server in states if states[server] is state]:
             cause = f"the storage disks of servers {format_names(servers)} {description}"
             yield Condition(key=f"storage_{state}", health=health, cause=cause, remedy=remedy, subjects=tuple(servers))
+    min_capacity_bytes = 2 * compute_required_reserve(spec, directives)
     undersized_servers = [
         member.node.disk_name
         for member in members
-        if member.storage_report and 0 < member.storage_report.capacity_bytes < 2 * spec.dump_reserve_bytes
+        if member.storage_report and 0 < member.storage_report.capacity_bytes < min_capacity_bytes
     ]
     if undersized_servers:
         yield Condition(
             key="storage_undersized",
             health=Health.HEALTHY,
             cause=f"the storage disks of servers {format_names(undersized_servers)} cannot reserve room for two dumps",
-            remedy=f"give each at least {format_bytes(2 * spec.dump_reserve_bytes)}, or add storage servers",
+            remedy=f"give each at least {format_bytes(min_capacity_bytes)}, or add storage servers",
             subjects=tuple(undersized_servers),
         )

@@ -192,10 +192,9 @@ def _check_disk(bundle: Bundle, check: str, directory: Path, roles: set[NodeKind
     flush_interval_s = derive_timing(bundle.spec).flush_interval_s
     if file_system in VOLATILE_FILE_SYSTEMS and roles & {NodeKind.STORAGE, NodeKind.ARCHIVER, NodeKind.ETCD}:
         return CheckResult(check, Verdict.FAILED, f"{detail}; it would lose saved data in a power cut")
-    if NodeKind.STORAGE in roles and free_bytes < bundle.spec.dump_reserve_bytes:
-        return CheckResult(
-            check, Verdict.FAILED, f"{detail}; dumps need {format_bytes(bundle.spec.dump_reserve_bytes)}"
-        )
+    reserve_bytes = bundle.spec.compute_server_dump_reserve(bundle.server.name)
+    if NodeKind.STORAGE in roles and free_bytes < reserve_bytes:
+        return CheckResult(check, Verdict.FAILED, f"{detail}; dumps need {format_bytes(reserve_bytes)}")
     if sync_s > flush_interval_s:
         return CheckResult(check, Verdict.WARNING, f"{detail}; writers flush every {1e3 * flush_interval_s:.0f} ms")
     return CheckResult(check, Verdict.OK, detail)

@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from runctl.model.cells import CellSpec, assign_cells
+from runctl.model.dump_reserve import compute_reserve_fraction
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, CellId, NodeKind, SlotId, Stream, format_url
 from runctl.model.slot_ranges import expand_slots
 from runctl.model.ticks import Tick, convert_tick_to_time, convert_time_to_tick
@@ -293,9 +294,17 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
 
     @cached_property
     def dump_reserve_bytes(self) -> int:
-        """Each storage node's share of two dumps at the declared rates."""
+        """What each storage node keeps free for two dumps. With several cells, use the result of `select_cell`."""
+        return self.compute_dump_reserve(self.list_nodes(NodeKind.STORAGE))
+
+    def compute_dump_reserve(self, nodes: Iterable[NodeSpec]) -> int:
+        """Return `dump_reserve_bytes` for the case that only `nodes` take data."""
         dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
-        return round(2 * dump_bytes * self.replica_count / max(1, len(self.list_nodes(NodeKind.STORAGE))))
+        return round(dump_bytes * compute_reserve_fraction([node.server.rack for node in nodes], self.replica_count))
+
+    def compute_server_dump_reserve(self, server_name: str) -> int:
+        """Return `dump_reserve_bytes` of the server's cell."""
+        return self.select_cell(self.cells_by_server.get(server_name, FIRST_CELL)).dump_reserve_bytes
 
     def convert_time_to_tick(self, time: datetime) -> Tick:
         return convert_time_to_tick(time, self.utc_offset_s)

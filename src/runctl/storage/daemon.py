@@ -54,7 +54,9 @@ async def run_daemon(context: NodeContext) -> None:
 class StorageDaemon:
     def __init__(self, context: NodeContext, disk: Disk) -> None:
         self._context = context
-        space = SpaceAccount(context.spec.dump_reserve_bytes, context.node.disk_capacity_bytes)
+        space = SpaceAccount(
+            context.spec.compute_server_dump_reserve(context.node.server.name), context.node.disk_capacity_bytes
+        )
         dump_streams = {slot.slot: slot.dump_stream for slot in context.spec.slots}
         self.service = StorageService(disk, space, context.incarnation, dump_streams)
         self._peers = PeerPool(context.network)

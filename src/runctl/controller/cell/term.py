@@ -187,7 +187,8 @@ class CellTerm(ActiveTerm):
         self.summaries.list_readmissible_nodes = repair.lost_nodes.list_readmissible_nodes
         self.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
         self.router.add(
-            GetStorageSettings, lambda _, request: build_storage_settings(membership.home_spec, slots, request)
+            GetStorageSettings,
+            lambda _, request: build_storage_settings(membership.home_spec, store.directives, slots, request),
         )
         return repair
 

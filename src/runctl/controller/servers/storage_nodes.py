@@ -9,6 +9,7 @@ from runctl.controller.servers.membership import Membership
 from runctl.model.directives import Directives
 from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Address, Incarnation, NodeKind
+from runctl.model.spec import ClusterSpec
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.storage import Priority
 
@@ -65,6 +66,18 @@ def can_receive_copies(node: StorageNode) -> bool:
 
 def count_writable_domains(nodes: Iterable[StorageNode], separates_rows: bool = False) -> int:
     return len({get_failure_domain(node, separates_rows) for node in nodes if can_receive_copies(node)})
+
+
+def compute_required_reserve(spec: ClusterSpec, directives: Directives) -> int:
+    """Return the dump reserve of each node of the cell `spec`. Draining and declared nodes hold no part of it."""
+    if not directives.draining_servers and not directives.lost_nodes:
+        return spec.dump_reserve_bytes
+    nodes = [
+        node
+        for node in spec.list_nodes(NodeKind.STORAGE)
+        if node.server.name not in directives.draining_servers and node.name not in directives.lost_nodes
+    ]
+    return max(spec.dump_reserve_bytes, spec.compute_dump_reserve(nodes))
 
 
 def is_node_state_unknown(membership: Membership, node: str) -> bool:
