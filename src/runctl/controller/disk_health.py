@@ -3,7 +3,13 @@
 from collections.abc import Iterator
 
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.servers.storage_nodes import compute_required_reserve, count_writable_domains, list_storage_nodes
+from runctl.controller.servers.storage_nodes import (
+    SPARE_NODE_COUNT,
+    can_receive_copies,
+    compute_required_reserve,
+    count_writable_domains,
+    list_storage_nodes,
+)
 from runctl.model.directives import Directives
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import Condition, Health, format_names
@@ -14,7 +20,7 @@ from runctl.protocol.storage import Priority
 
 # A disk is filling when the node has used this fraction of the space that runs can get,
 FILLING_USED_FRACTION = 0.75
-# or when other programs have left less than this fraction of the capacity.
+# or when other programs have left less than this fraction of the capacity, or when a dump would leave runs no space.
 FILLING_FREE_FRACTION = 0.02
 SPACE_REMEDY = "restore archiving or add disk space; see `runctl get storage`"
 DISK_CONDITIONS = {
@@ -57,6 +63,7 @@ def classify_disk(membership: Membership, directives: Directives, member: Member
     if (
         report.used_bytes > FILLING_USED_FRACTION * (report.used_bytes + available_bytes)
         or available_bytes < FILLING_FREE_FRACTION * report.capacity_bytes
+        or not report.has_room_for_dump
     ):
         return DiskState.FILLING
     return DiskState.SLOW if report.sync_latency_s > membership.timing.flush_interval_s else DiskState.READY
@@ -85,6 +92,18 @@ def list_disks(membership: Membership, directives: Directives) -> list[DiskStatu
     return [describe_disk(membership, directives, member) for member in membership.list_members(NodeKind.STORAGE)]
 
 
+def _can_dump_stop_runs(membership: Membership, directives: Directives) -> bool:
+    """Return whether a dump and a rack's loss could leave a nodeset without a copyset for runs.
+
+    Only a controller changes a nodeset, so the space of a rack's other disks does not count.
+    """
+    nodes = list(filter(can_receive_copies, list_storage_nodes(membership, directives)))
+    reports = [(node.rack, membership.members[node.name].storage_report) for node in nodes]
+    filling_racks = {rack for rack, report in reports if report and not report.has_room_for_dump}
+    spare_count = min(SPARE_NODE_COUNT, count_writable_domains(nodes) - membership.spec.replica_count)
+    return len(filling_racks) >= max(1, spare_count)
+
+
 def list_disk_conditions(membership: Membership, directives: Directives) -> Iterator[Condition]:
     spec, members = membership.home_spec, membership.list_home_members(NodeKind.STORAGE)
     domain_count = count_writable_domains(list_storage_nodes(membership, directives))
@@ -100,6 +119,8 @@ def list_disk_conditions(membership: Membership, directives: Directives) -> Iter
     for state, (health, description, remedy) in DISK_CONDITIONS.items():
         if servers := [server for server in states if states[server] is state]:
             cause = f"the storage disks of servers {format_names(servers)} {description}"
+            if state is DiskState.FILLING and _can_dump_stop_runs(membership, directives):
+                health, cause = Health.AT_RISK, f"{cause}; a dump during a rack's failure may leave no space for runs"
             yield Condition(key=f"storage_{state}", health=health, cause=cause, remedy=remedy, subjects=tuple(servers))
     min_capacity_bytes = 2 * compute_required_reserve(spec, directives)
     undersized_servers = [

@@ -122,6 +122,8 @@ class StorageReport(Message, kw_only=True):
     used_bytes: int = 0
     free_bytes: int = 0
     dump_reserve_bytes: int = 0
+    # Whether the node would still take runs after its share of one dump.
+    has_room_for_dump: bool = True
     # The size of the log files that hold untrimmed ticks.
     backlog_bytes: int = 0
     write_bytes_per_s: float = 0.0

@@ -117,6 +117,7 @@ class StorageDaemon:
             used_bytes=space.used_bytes,
             free_bytes=space.free_bytes,
             dump_reserve_bytes=space.dump_reserve_bytes,
+            has_room_for_dump=space.has_room_for_dump,
             backlog_bytes=service.log.compute_backlog_bytes(),
             write_bytes_per_s=self._write_bytes_per_s,
             sync_latency_s=service.committer.get_sync_latency(),

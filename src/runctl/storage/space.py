@@ -64,6 +64,11 @@ class SpaceAccount:
     def reserve_file_bytes(self) -> int:
         return clamp_size(self.capacity_bytes // 128, 64 * KIB, 2 * MIB)
 
+    @property
+    def has_room_for_dump(self) -> bool:
+        """Whether the node would still take runs after its share of one dump, which is half of the required reserve."""
+        return self.free_bytes > self._get_floor_bytes(Priority.RUN) + self.required_dump_reserve_bytes // 2
+
     def add_usage(self, byte_count: int) -> None:
         self.used_bytes += byte_count
         self.file_system_free_bytes -= byte_count

@@ -15,6 +15,8 @@ from runctl.protocol.storage import Priority
 
 # A node that this controller may merely have failed to hear counts as down after this much silence.
 UNKNOWN_STATE_TIMEOUT_S = 5.0
+# A writer can bypass this many dead, full or slow nodes without the controller (journal/leases-by-progress.md).
+SPARE_NODE_COUNT = 3
 
 
 class LatencyClass(IntEnum):

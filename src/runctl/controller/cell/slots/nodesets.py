@@ -8,13 +8,11 @@ with space, while dumps stay spread over all. A slow node is replaced only if th
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
 
-from runctl.controller.servers.storage_nodes import LatencyClass, StorageNode
+from runctl.controller.servers.storage_nodes import SPARE_NODE_COUNT, LatencyClass, StorageNode
 from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import SlotId
 from runctl.protocol.storage import Priority
 
-# A writer can bypass this many dead, full or slow nodes without the controller (journal/leases-by-progress.md).
-SPARE_NODE_COUNT = 3
 # The load of a slot on a node of its first copyset, relative to that on a spare node.
 COPYSET_WEIGHT = 8
 
