@@ -11,7 +11,7 @@ from runctl.model.control import AlertRecord, CaptureRecord, ControlRecord, Dump
 from runctl.model.events import Event
 from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, ceil_to_grid, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, ceil_to_grid, subtract_ranges, to_ticks
 from runctl.runs.coverage import derive_schedule, get_group_slots
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS, build_alert_key
 from runctl.transport.errors import RefusedError
@@ -20,6 +20,8 @@ from runctl.transport.errors import RefusedError
 EXCLUSION_RETENTION_S = 3600.0
 # A timed or deferred transition that is committed within this delay takes the exact tick at which it was due.
 MAX_BACKDATING_S = 1.0
+# A transition that is further ahead of the present shows a step of the clock, and not the skew of two servers.
+MAX_CLOCK_LEAD_S = 3.0
 
 
 class ControlChange:
@@ -38,19 +40,47 @@ class ControlChange:
         return self.control == self.original and not self.events and not self.alert_records
 
     def take_tick(self, due_tick: Tick | None = None, min_tick: int = MIN_TICK) -> Tick:
-        """Return the tick of a transition: on the grid, and never earlier than the previous one."""
+        """Return the tick of a transition: on the grid, and not before the previous one unless that is rewound."""
         if self.present_tick is None:
             raise RefusedError(
                 "the detector time is unknown because no front-end answers, or is not confirmed yet because the "
                 "front-ends disagree with the wall clock; check them, or retry in 30 s",
                 "unavailable",
             )
+        self.rewind_transitions()
         tick = self.present_tick
         if due_tick is not None and 0 <= tick - due_tick <= to_ticks(MAX_BACKDATING_S):
             tick = due_tick
         tick = ceil_to_grid(max(tick, min_tick, self.control.last_tick), self.spec.grid_ticks)
         self.update_control(last_tick=tick)
         return tick
+
+    def rewind_transitions(self) -> None:
+        """Move the transitions that a step back of the clock has left in the future to the present.
+
+        Otherwise a new run would start in the future, and included slots would stay excluded until then. Nothing moves
+        while a run or a future dump requests later ticks, which may be saved already.
+        """
+        control = self.control
+        if self.present_tick is None or control.last_tick <= self.present_tick + to_ticks(MAX_CLOCK_LEAD_S):
+            return
+        tick = ceil_to_grid(self.present_tick, self.spec.grid_ticks)
+        if any(map(self.is_in_future, control.dumps.values())) or any(
+            run.stop_tick > tick and subtract_ranges([(tick, run.stop_tick)], run.pauses)
+            for run in control.runs.values()
+        ):
+            return
+        exclusions = (
+            replace(
+                exclusion,
+                start_tick=min(exclusion.start_tick, tick),
+                stop_tick=MAX_TICK if exclusion.stop_tick == MAX_TICK else min(exclusion.stop_tick, tick),
+            )
+            for exclusion in control.exclusions
+        )
+        self.update_control(
+            last_tick=tick, exclusions=tuple(entry for entry in exclusions if entry.start_tick < entry.stop_tick)
+        )
 
     def list_ended_records(self) -> list[CaptureRecord]:
         """Return the runs and dumps that request no further ticks, and are not settled."""

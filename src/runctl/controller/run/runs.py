@@ -87,6 +87,7 @@ class RunReconciler:
 
     def _decide_change(self, change: ControlChange) -> None:
         now = asyncio.get_running_loop().time()
+        change.rewind_transitions()
         apply_deferred_exclusions(change)
         for partition in change.spec.partitions:
             self._finish_transition(change, partition.name, now)
