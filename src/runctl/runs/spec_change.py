@@ -11,7 +11,7 @@ from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.change import ControlChange
-from runctl.runs.coverage import build_slot_groups, compute_coverage, list_record_slots
+from runctl.runs.coverage import build_slot_groups, compute_coverage, get_group_slots, list_record_slots
 from runctl.runs.exclusions import NOT_IN_CONFIGURATION, begin_exclusion, collect_slots, end_exclusions
 from runctl.runs.parameters import ParameterError, check_overrides
 from runctl.runs.transitions import get_partition_spec, scrap_partition
@@ -104,6 +104,8 @@ def _remove_slots(change: ControlChange, slots: frozenset[SlotId], saved_ticks: 
 
 
 def _add_slots(change: ControlChange, slots: frozenset[SlotId]) -> None:
+    if moved := _collect_moved_slots(change, slots):
+        _check_slots_idle(change, moved)
     is_tick_needed = change.present_tick is not None or change.control.list_records()
     tick = change.take_tick() if is_tick_needed else change.control.last_tick
     # A slot that was removed earlier has been excluded since its removal.
@@ -121,6 +123,25 @@ def _add_slots(change: ControlChange, slots: frozenset[SlotId]) -> None:
                 modules = get_partition_spec(change.spec, record.partition).modules
                 specs = [slot for slot in specs if slot.module in modules]
             change.put_record(replace(record, slot_groups=record.slot_groups + build_slot_groups(specs)))
+
+
+def _collect_moved_slots(change: ControlChange, added_slots: frozenset[SlotId]) -> frozenset[SlotId]:
+    """Return the slots that were removed during an unsettled record, and return in another module or partition."""
+    moved = set()
+    partitions = {module: partition.name for partition in change.spec.partitions for module in partition.modules}
+    for record in change.control.list_records():
+        old_modules = {slot: group.module for group in record.slot_groups for slot in get_group_slots(group)}
+        removed_later = collect_slots(
+            entry
+            for entry in change.control.exclusions
+            if entry.stop_tick == MAX_TICK and entry.start_tick > record.start_tick
+        )
+        for slot in added_slots & (removed_later | old_modules.keys()):
+            module = change.spec.slots_by_id[slot].module
+            is_covered = not isinstance(record, RunRecord) or partitions.get(module) == record.partition
+            if old_modules.get(slot) != (module if is_covered else None):
+                moved.add(slot)
+    return frozenset(moved)
 
 
 def _check_slots_idle(change: ControlChange, slots: frozenset[SlotId]) -> None:

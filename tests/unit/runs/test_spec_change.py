@@ -71,3 +71,25 @@ def test_modules_move_only_between_idle_partitions(scenario):
     assert scenario.control.get_partition("a").state == "initial"
     scenario.start_run(140)
     assert [list_record_slots(scenario.get_run(number)) for number in (1, 2)] == [[0, 1], [2, 3]]
+
+
+@pytest.mark.parametrize("partition", ["a", "b"])
+def test_removed_slot_cannot_return_in_another_partition_during_a_run(scenario, partition):
+    scenario.start_run(100, partition)
+    scenario.apply_transition(110, exclude_slots, frozenset([0]), True, "moving")
+    change_spec(scenario, 120, saved_s=120, slots=SPEC.slots[1:])
+    with pytest.raises(RefusedError, match="slots 0 during run 1"):
+        change_spec(scenario, 130, slots=(build_slot(0, "m2"), *SPEC.slots[1:]))
+    scenario.finish_run(140, partition)
+    scenario.start_run(150, "b")
+    change_spec(scenario, 160, slots=(build_slot(0, "m2"), *SPEC.slots[1:]))
+    assert describe_coverage(scenario.get_run(2), 0) == [(150, 160, "excluded"), (160, None, "requested")]
+
+
+def test_removed_module_cannot_return_in_another_partition_during_a_run(scenario):
+    scenario.start_run(100)
+    scenario.apply_transition(110, exclude_slots, frozenset([0, 1]), True, "moving")
+    empty = PartitionSpec("a", ())
+    change_spec(scenario, 120, saved_s=120, slots=SPEC.slots[2:], partitions=(empty, SPEC.partitions[1]))
+    with pytest.raises(RefusedError, match="slots 0-1 during run 1"):
+        change_spec(scenario, 130, slots=SPEC.slots, partitions=(empty, PartitionSpec("b", ("m1", "m2"))))
