@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from runctl.model.control import ConfigChange, RunRecord
+from runctl.model.control import ConfigChange, RunRecord, RunState
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.schedule import Exclusion
@@ -31,6 +31,7 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
     old_slots, new_slots = old_spec.slots_by_id, change.spec.slots_by_id
     _change_partitions(change, old_spec)
     _check_queued_types(change)
+    _check_open_run_overrides(change)
     if removed := frozenset(old_slots.keys() - new_slots.keys()):
         _remove_slots(change, removed, saved_ticks)
     if added := frozenset(new_slots.keys() - old_slots.keys()):
@@ -59,6 +60,20 @@ def _check_queued_types(change: ControlChange) -> None:
                 raise RefusedError(
                     f"queued run {run.id} of partition {name} does not suit the new run type {run.run_type}: {error}; "
                     "keep the parameter, or use `runctl queue remove`"
+                ) from error
+
+
+def _check_open_run_overrides(change: ControlChange) -> None:
+    """A rollover or `run next` applies the overrides of the open run to the new declaration of its type."""
+    for run in change.control.runs.values():
+        run_type = change.spec.run_types_by_name.get(run.settings.run_type)
+        if run_type and run.state in (RunState.RUNNING, RunState.PAUSED):
+            try:
+                check_overrides(run_type.parameters, run.settings.parameter_overrides)
+            except ParameterError as error:
+                raise RefusedError(
+                    f"a rollover would repeat the overrides of run {run.number}, which do not suit the new run type "
+                    f"{run_type.name}: {error}; keep the parameter, or stop the run first"
                 ) from error
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import compute_requested_ranges
-from runctl.model.spec import PartitionSpec
+from runctl.model.spec import PartitionSpec, RunTypeSpec
 from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.runs.coverage import derive_schedule, list_record_slots
 from runctl.runs.exclusions import exclude_slots, list_active_exclusions
@@ -93,3 +93,14 @@ def test_removed_module_cannot_return_in_another_partition_during_a_run(scenario
     change_spec(scenario, 120, saved_s=120, slots=SPEC.slots[2:], partitions=(empty, SPEC.partitions[1]))
     with pytest.raises(RefusedError, match="slots 0-1 during run 1"):
         change_spec(scenario, 130, slots=SPEC.slots, partitions=(empty, PartitionSpec("b", ("m1", "m2"))))
+
+
+@pytest.mark.parametrize("parameters", [{"gain_db": 1}, {"gain": [1, 1]}])
+def test_run_type_must_keep_accepting_the_overrides_of_the_open_run(scenario, parameters):
+    change_spec(scenario, 90, run_types=(RunTypeSpec(name="physics", parameters={"gain": 1}),))
+    scenario.start_run(100, duration_s=6, parameter_overrides={"gain": 1})
+    run_types = (RunTypeSpec(name="physics", parameters=parameters),)
+    with pytest.raises(RefusedError, match="overrides of run 1"):
+        change_spec(scenario, 101, run_types=run_types)
+    scenario.finish_run(102)
+    change_spec(scenario, 103, run_types=run_types)
