@@ -152,6 +152,11 @@ def start_next_run(
         raise RefusedError(
             f"cannot roll over: run {run.number} is stopping; use `runctl run start` when it has stopped"
         )
+    if run.deferred_action is DeferredAction.PAUSE:
+        raise RefusedError(
+            f"cannot roll over: run {run.number} pauses when the dump ends; wait for that, or withdraw the pause "
+            "with `runctl run resume`"
+        )
     _check_new_run_allowed(change, name, conditions)
     settings = _pop_queue(change, name) or replace(run.settings, operator=change.actor)
     return _roll_over_run(change, run, settings, "next", None)

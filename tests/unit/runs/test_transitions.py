@@ -164,3 +164,13 @@ def test_every_record_is_tiled_and_the_schedule_requests_what_records_do(steps):
                 assert count_ticks(ranges) == record.stop_tick - record.start_tick
                 scheduled = compute_requested_ranges(schedule, SPEC.slots[slot], stream)
                 assert subtract_ranges(coverage.requested, scheduled) == []
+
+
+def test_next_does_not_drop_a_deferred_pause(scenario):
+    scenario.start_run(100)
+    scenario.send_alert(110)
+    scenario.apply_transition(111, transitions.pause_run, "a", None)
+    with pytest.raises(RefusedError, match="pauses when the dump ends"):
+        scenario.apply_transition(112, transitions.start_next_run, "a", None, [])
+    scenario.advance_time(210)
+    assert scenario.get_run(1).state == "paused"
