@@ -52,7 +52,16 @@ def main(arguments: Sequence[str] | None = None) -> None:
             raise
         message, exit_code = _describe_error(error)
         print_notice(f"error: {message}")
+        _discard_unwritable_output()
         sys.exit(exit_code)
+
+
+def _discard_unwritable_output() -> None:
+    """The interpreter replaces the exit code by 120 if its own final flush fails."""
+    try:
+        sys.stdout.flush()
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
 
 
 def _describe_error(error: Exception) -> tuple[str, int]:

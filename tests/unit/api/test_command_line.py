@@ -105,7 +105,7 @@ def test_notice_with_an_unpaired_surrogate_starts_a_dump(run_command, tmp_path):
 
 
 def test_applied_command_that_cannot_write_its_output_does_not_report_a_refusal(api):
-    command = [sys.executable, "-m", "runctl", "--config", api.client_config_path, "logbook", "add", "text"]
+    command = [sys.executable, "-E", "-m", "runctl", "--config", api.client_config_path, "logbook", "add", "text"]
     with open("/dev/full", "w") as output:
         result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
     assert len(api.client.list_notes()) == 1
