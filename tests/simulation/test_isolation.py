@@ -6,6 +6,7 @@ from runctl.controller.cell.slots.eviction import CRASH_WINDOW_S
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots
+from tests.simulation.faults import restart_nodes
 from tests.simulation.health_checks import read_alarms
 from tests.simulation.scenario import run_script, wait_until_capturing
 from tests.simulation.virtual_cluster import scale_spec
@@ -47,5 +48,16 @@ def test_isolated_slot_gets_an_owner_although_no_process_is_empty():
         await asyncio.sleep(cluster.spec.ring_depth_s + 2)
         for name in cluster.list_names(NodeKind.READOUT):
             cluster.start_node(name)
+
+    run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))
+
+
+def test_slots_that_catch_up_between_the_exits_of_all_writers_go_on_sharing_processes():
+    async def play_script(cluster, _operator):
+        for _ in range(8):
+            restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
+            await asyncio.sleep(4)
+        await asyncio.sleep(cluster.spec.ring_depth_s)
+        assert all(cluster.read_slot_record(slot).owner for slot in cluster.spec.slots_by_id)
 
     run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))

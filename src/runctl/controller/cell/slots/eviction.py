@@ -173,6 +173,8 @@ class SlotHistory:
         auxiliary = record.find_writer(WriterRole.AUXILIARY)
         if any(status.is_keeping_up for status in statuses.values()):
             self.auxiliary_nodes.clear()
+            # Its data has not kept a writer from catching up, so a slot that shared the process would lose nothing.
+            self._crash_count = min(self._crash_count, ISOLATION_CRASH_COUNT)
         elif auxiliary and self.auxiliary_nodes[-1:] != [auxiliary.node]:
             self.auxiliary_nodes.append(auxiliary.node)
         if auxiliary is None or not self.auxiliary_nodes:
