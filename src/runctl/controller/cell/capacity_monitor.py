@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+import math
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import datetime
 
-from runctl.capacity.demand import compute_requirements
+from runctl.capacity.demand import compute_rate_factor, compute_requirements
 from runctl.capacity.drills import DrillObserver, list_drill_margins
 from runctl.capacity.margins import (
     SAMPLE_COUNT,
@@ -43,6 +45,11 @@ MEASUREMENT_TIMEOUT_S = 60.0
 RETRY_INTERVAL_S = 10.0
 
 
+def _find_network_rate(samples: list[RateSample]) -> float:
+    """A sample lacks the rate if no other rack had a storage node to send to."""
+    return max([sample.bytes_per_s.get(Resource.NETWORK, math.inf) for sample in samples], default=0.0)
+
+
 class CapacityMonitor:
     def __init__(
         self,
@@ -64,6 +71,10 @@ class CapacityMonitor:
         self._read_wall_clock = read_wall_clock
         self._samples: dict[str, list[RateSample]] = {}
         self._failed_nodes: set[str] = set()
+        self._failure_counts: Counter[str] = Counter()
+        self._writer_rates = membership.writer_rates
+        # What the busiest writer would have to send with one more of the busiest slots.
+        self._peak_writer_bytes_per_s = 0.0
         self._saturated_bytes_per_s: float | None = None
         self._requirements: Requirements = {}
         # The spec that the requirements were computed for, or None if a lease has changed since.
@@ -78,13 +89,14 @@ class CapacityMonitor:
             await self._wait_for_reports()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._observe_drills())
+            group.create_task(self._discard_suspect_samples())
             while True:
                 if self._assessed_spec is not self._membership.spec:
                     self._assessed_spec = self._membership.spec
                     self._requirements = compute_requirements(self._assessed_spec, self._table.records.values())
+                    self._peak_writer_bytes_per_s = self._compute_peak_writer_rate()
                     self._update_margins()
-                is_due = self._membership.clock.time >= self._retry_time
-                if is_due and (member := self._select_member()) and self._is_load_light():
+                if self._membership.clock.time >= self._retry_time and (member := self._select_due_member()):
                     await self._measure_member(member)
                 await self._wait_for_reports()
                 # A failover has the controller's CPU and the nodes to itself.
@@ -103,6 +115,9 @@ class CapacityMonitor:
         with suppress(StoreUnavailableError):
             rates = await self._store.get_range(RATES.prefix, RATES.prefix_end)
             self._samples = {RATES.split_key(key)[0]: RATES.decode(value) for key, value, _ in rates.entries if value}
+            self._writer_rates.limits.clear()
+            for name in self._samples:
+                self._update_writer_rate(name)
             if drill := await self._read_latest_drill():
                 self._saturated_bytes_per_s = drill.saturated_bytes_per_s
             return True
@@ -126,6 +141,61 @@ class CapacityMonitor:
         self.margins = merge_margins(margins)
         self.conditions = list_capacity_conditions(self.margins)
 
+    def _compute_peak_writer_rate(self) -> float:
+        spec = self._membership.spec
+        requirements = [
+            self._requirements.get((Resource.NETWORK, node.name)) for node in spec.list_nodes(NodeKind.READOUT)
+        ]
+        slot_bytes_per_s = spec.replica_count * max([slot.dump_bytes_per_s for slot in spec.slots], default=0.0)
+        return slot_bytes_per_s + max([entry.bytes_per_s for entry in requirements if entry], default=0.0)
+
+    def _update_writer_rate(self, name: str) -> None:
+        """As for a shortfall, fewer than SAMPLE_COUNT samples set no limit, unless the process was found slow before."""
+        spec, samples = self._membership.home_spec, self._samples[name]
+        node = spec.nodes_by_name.get(name)
+        is_conclusive = not 0 < len(samples) < SAMPLE_COUNT or name in self._writer_rates.limits
+        if node and node.kind is NodeKind.READOUT and is_conclusive:
+            self._writer_rates.limits[name] = _find_network_rate(samples) / (
+                spec.replica_count * compute_rate_factor(spec)
+            )
+
+    def _store_samples(self, name: str, samples: list[RateSample]) -> None:
+        self._samples[name] = samples
+        self._batches.submit(Transaction({}, {RATES.build_key(name): RATES.encode(samples)}))
+        self._update_writer_rate(name)
+        self._update_margins()
+
+    async def _discard_suspect_samples(self) -> None:
+        """The stored empty list tells the next controller that the process is a suspect."""
+        while True:
+            for name in list(filter(self._writer_rates.is_suspect, self._writer_rates.limits)):
+                if self._samples.get(name) != []:
+                    self._store_samples(name, [])
+            await self._wait_for_reports()
+
+    def _select_due_member(self) -> Member | None:
+        """A suspect is measured under load too, because a raw run may last for days."""
+        if (member := self._select_slow_writer()) and self._writer_rates.is_suspect(member.node.name):
+            return None if self._has_open_dump() else member
+        member = self._select_member() or member
+        return member if member and self._is_load_light() else None
+
+    def _select_slow_writer(self) -> Member | None:
+        """Such a process may have lost all its leases, so that no rate is required of it."""
+        rates, sample_times = self._writer_rates, {}
+        for name in rates.limits:
+            member, samples = self._membership.members.get(name), self._samples.get(name, [])
+            if member is None or not member.is_reachable or name in self._failed_nodes:
+                continue
+            if rates.is_suspect(name):
+                return member
+            if rates.has_unreserved_slots and _find_network_rate(samples) < self._peak_writer_bytes_per_s:
+                sample_times[member] = samples[-1].time
+        return min(sample_times, key=sample_times.__getitem__, default=None)
+
+    def _has_open_dump(self) -> bool:
+        return any(not dump.is_closed for dump in self._get_control().dumps.values())
+
     def _sum_capture_rates(self) -> float:
         return sum(map(self._progress.get_rate, self._membership.spec.slots_by_id))
 
@@ -138,9 +208,8 @@ class CapacityMonitor:
     def _is_load_light(self) -> bool:
         """A repair loads the disks without any capture. A measurement would delay it, and show them as too slow."""
         dump_bytes_per_s = sum(slot.dump_bytes_per_s for slot in self._membership.spec.slots)
-        has_open_dump = any(not dump.is_closed for dump in self._get_control().dumps.values())
         bytes_per_s = max(self._sum_capture_rates(), self._sum_stored_rates())
-        return not has_open_dump and bytes_per_s < MAX_CAPTURE_FRACTION * dump_bytes_per_s
+        return not self._has_open_dump() and bytes_per_s < MAX_CAPTURE_FRACTION * dump_bytes_per_s
 
     def _select_member(self) -> Member | None:
         members, now, ranks = self._membership.members, self._read_wall_clock().timestamp(), {}
@@ -170,20 +239,28 @@ class CapacityMonitor:
         ]
         # Each measurement has other peers, so that a slow one is not attributed to this node.
         peers = select_spread_nodes(others, f"{node.name} {membership.clock.time}", spec.replica_count)
-        required_bytes_per_s = self._requirements[Resource.NETWORK, node.name].bytes_per_s
+        is_limited = node.name in self._writer_rates.limits
+        required_bytes_per_s = (
+            self._peak_writer_bytes_per_s if is_limited else self._requirements[Resource.NETWORK, node.name].bytes_per_s
+        )
         request = MeasureRates(required_bytes_per_s, [peer.address for peer in peers])
         try:
             rates = await membership.call_member(node.name, request, MEASUREMENT_TIMEOUT_S)
         except TransportError as error:
             logger.warning("cannot measure node=%s: %s", node.name, error)
             self._failed_nodes.add(node.name)
+            self._failure_counts[node.name] += 1
+            # The transfer times out on a very slow link, which would otherwise never count as slow.
+            if node.kind is NodeKind.READOUT and self._failure_counts[node.name] >= SAMPLE_COUNT:
+                self._writer_rates.add_suspect(node.name)
             self._retry_time = membership.clock.time + RETRY_INTERVAL_S
             return
         sample = RateSample(self._read_wall_clock().timestamp(), incarnation, rates.bytes_per_s)
-        samples = self._samples[node.name] = [*self._samples.get(node.name, ()), sample][-SAMPLE_COUNT:]
-        self._batches.submit(Transaction({}, {RATES.build_key(node.name): RATES.encode(samples)}))
-        self._update_margins()
-        if list_shortfalls(iterate_node_margins(node, samples, self._requirements)):
+        del self._failure_counts[node.name]
+        earlier_samples = [] if self._writer_rates.is_suspect(node.name) else self._samples.get(node.name, [])
+        self._store_samples(node.name, samples := [*earlier_samples, sample][-SAMPLE_COUNT:])
+        is_still_slow = is_limited and _find_network_rate(samples) < self._peak_writer_bytes_per_s
+        if is_still_slow or list_shortfalls(iterate_node_margins(node, samples, self._requirements)):
             self._retry_time = membership.clock.time + RETRY_INTERVAL_S
 
     def _find_open_drill(self) -> DumpNumber | None:

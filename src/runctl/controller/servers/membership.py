@@ -8,6 +8,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from runctl.capacity.writer_rates import WriterRates
 from runctl.controller.servers.detector import ObserverClock, ReadmissionBackoff, SilenceDetector
 from runctl.controller.servers.visibility import Visibility, is_silence_widespread
 from runctl.model.identifiers import CellId, Incarnation, NodeKind
@@ -76,6 +77,7 @@ class Membership:
         # When a member last returned while `is_isolated` was true.
         self.isolation_end_time = 0.0
         self._lag_times: dict[str, float] = {}
+        self.writer_rates = WriterRates()
         self._detectors = {kind: SilenceDetector() for kind in NodeKind}
         self._members_by_connection: dict[Connection, Member] = {}
         # cell/foreign_members.py keeps these three current. They are the daemons of other cells that are members too,
@@ -160,6 +162,11 @@ class Membership:
 
     def record_lag(self, server: str) -> None:
         self._lag_times[server] = self.clock.time
+        # Without declared rates nothing is measured, so nothing could end the suspicion.
+        if any(slot.dump_bytes_per_s for slot in self.spec.slots):
+            for member in self._members_by_server[server]:
+                if member.node.kind is NodeKind.READOUT and not self.is_foreign(member.node):
+                    self.writer_rates.add_suspect(member.node.name)
         if not self.is_in_backoff(server):
             self.readmission_backoffs[server].record_failure(self.clock.time)
             self.readmission_backoffs[server].record_return(self.clock.time)

@@ -93,6 +93,7 @@ class CapacityTracker:
         )
         for member in members:
             self.refresh_process(member)
+        self.refresh_rates()
         for slot in self.spec.slots_by_id:
             self.ledger.set_slot(self.build_load(slot), self.get_running_nodes(table.get_record(slot)))
 
@@ -103,7 +104,11 @@ class CapacityTracker:
         is_available = member.is_reachable and process.slot_capacity > 0 and process.server not in self.draining_servers
         self.ledger.set_availability(process.node, is_available)
         process.is_suspected = membership.is_unreliable(member)
-        process.is_in_backoff = membership.is_in_backoff(process.server) or membership.has_lagged(process.server)
+        process.is_in_backoff = (
+            membership.is_in_backoff(process.server)
+            or membership.has_lagged(process.server)
+            or membership.writer_rates.is_suspect(process.node)
+        )
         report = self._progress.find_current_report(member.writer)
         max_backlog_s = MAX_BACKLOG_S + membership.timing.flush_interval_s
         process.is_behind = report is None or report.message.backlog_s > max_backlog_s
@@ -113,6 +118,14 @@ class CapacityTracker:
         process.behind_fraction += weight * ((is_available and process.is_behind) - process.behind_fraction)
         process.saving_slots = report.slots if report else ()
         return is_available and (not was_available or (was_in_backoff and not process.is_in_backoff))
+
+    def refresh_rates(self) -> list[str]:
+        """Return the nodes whose measured rate has changed."""
+        get_limit, processes = self._membership.writer_rates.get_limit, self.ledger.processes
+        nodes = [node for node, process in processes.items() if process.measured_bytes_per_s != get_limit(node)]
+        for node in nodes:
+            processes[node].measured_bytes_per_s = get_limit(node)
+        return nodes
 
     def get_running_nodes(self, record: SlotRecord) -> SlotNodes:
         """Return the nodes of the writers of `record` that have not exited."""

@@ -278,6 +278,10 @@ class LeaseReconciler:
         self._view = self._writers.assess_view()
         self._refresh_storage_nodes()
         self._refresh_exclusions()
+        for node in planner.capacity.refresh_rates():
+            self._waiting_slots |= ledger.list_unreserved_slots(node)
+            self._has_capacity_changed = True
+        membership.writer_rates.has_unreserved_slots = bool(self.unreserved_slots)
         for node in self._writers.list_overdue_nodes():
             self._queue_unwatched_slots(self._table.slots_by_node[node])
         if self._has_capacity_changed and self._can_place and self._can_commit():

@@ -67,6 +67,8 @@ class Candidate:
     behind_fraction: float = 0.0
     # The slots that it last reported as saving, in any role.
     saving_slots: Collection[SlotId] = ()
+    # The sum of declared rates that it can save, if it has been found slow. Only standbys are reserved by it.
+    measured_bytes_per_s: float = float("inf")
 
     def compute_utilization(self, extra_weight: float = 0.0) -> float:
         return (sum([load.weight for load in self.slot_loads]) + extra_weight) / self.slot_capacity
@@ -79,6 +81,12 @@ class Candidate:
         """Return whether the process can save `load` beside its own slots and `other_loads`, without owning it."""
         loads = () if load.is_excluded else (*self.slot_loads, *other_loads)
         return self._can_add(load, list_included_loads(loads))
+
+    def is_too_slow(self, added_loads: Sequence[SlotLoad]) -> bool:
+        if self.measured_bytes_per_s == float("inf"):
+            return False
+        loads = list_included_loads([*self.slot_loads, *added_loads])
+        return sum([load.dump_bytes_per_s for load in loads]) > self.measured_bytes_per_s
 
     def omit_excluded_slots(self) -> "Candidate":
         return replace(self, slot_loads=list_included_loads(self.slot_loads))

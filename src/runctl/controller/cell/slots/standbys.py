@@ -36,6 +36,7 @@ class StandbyRisks(NamedTuple):
 
     shares_rack: bool = False
     is_unreserved: bool = False
+    is_too_slow: bool = False
     is_suspected: bool = False
     is_unreserved_for_row: bool = False
     # The loss of two servers with etcd members can cost the quorum, and then neither writer could be replaced.
@@ -119,7 +120,9 @@ class CapacityLedger:
             return False
         owner, standby = self.processes[nodes.owner], self.processes[nodes.standby]
         earlier = [other for other in self._started_loads[standby.node][_get_rack_domain(owner)] if other.slot < slot]
-        return standby.rack != owner.rack and standby.can_save(load, earlier)
+        return (
+            standby.rack != owner.rack and standby.can_save(load, earlier) and not standby.is_too_slow([*earlier, load])
+        )
 
     def list_unreserved_slots(self, standby_node: str) -> set[SlotId]:
         slots = {load.slot for loads in self._started_loads[standby_node].values() for load in loads}
@@ -151,7 +154,10 @@ class CapacityLedger:
         current = self.processes[current_node]
         current_risks = self._assess_standby(load, owner, current)
         if current_risks.is_unreserved:
-            is_better = not risks.is_unreserved or risks.shares_rack < current_risks.shares_rack
+            is_better = not risks.is_unreserved or (risks.shares_rack, risks.is_too_slow) < (
+                current_risks.shares_rack,
+                current_risks.is_too_slow,
+            )
         else:
             new_fill, current_fill = (self._compute_fill(owner, other.rack, load.rate) for other in (process, current))
             is_better = risks <= current_risks and new_fill < current_fill
@@ -242,10 +248,12 @@ class CapacityLedger:
             started_loads = self._started_loads[standby.node].get(domain, ())
             return domain not in _list_domains(standby) and standby.can_save(load, started_loads)
 
-        is_reserved = can_reserve(_get_rack_domain(owner))
+        is_too_slow = standby.is_too_slow([*self._started_loads[standby.node].get(_get_rack_domain(owner), ()), load])
+        is_reserved = can_reserve(_get_rack_domain(owner)) and not is_too_slow
         return StandbyRisks(
             shares_rack=standby.rack == owner.rack,
             is_unreserved=not is_reserved,
+            is_too_slow=is_too_slow,
             is_suspected=standby.is_suspected,
             is_unreserved_for_row=not (is_reserved and can_reserve(_get_widest_domain(owner))),
             shares_etcd_role=owner.has_etcd_member and standby.has_etcd_member,
