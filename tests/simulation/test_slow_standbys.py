@@ -55,9 +55,8 @@ async def read_health_changes(cluster, operator):
     return list_health_changes(await sample_health(cluster, operator, 1))
 
 
-@pytest.mark.parametrize("has_spare_server", [True, False])
 @pytest.mark.parametrize("measured_bytes_per_s", [None, SLOT_BYTES_PER_S])
-def test_evicted_server_is_replaced_as_a_standby_or_reported(has_spare_server, measured_bytes_per_s, network_rates):
+def test_evicted_server_is_no_spare_capacity_until_it_is_measured_as_fast(measured_bytes_per_s, network_rates):
     async def play_script(cluster, operator):
         await operator.start_run()
         assert await read_health_changes(cluster, operator) == [Health.HEALTHY]
@@ -66,13 +65,11 @@ def test_evicted_server_is_replaced_as_a_standby_or_reported(has_spare_server, m
             await wait_until(lambda: "owner" not in list_roles(cluster, SLOW_WRITER))
         await asyncio.sleep(1)
         restart_active_controllers(cluster)
-        expected_health = Health.HEALTHY if has_spare_server else Health.AT_RISK
-        assert await read_health_changes(cluster, operator) == [expected_health]
-        assert not (has_spare_server and list_roles(cluster, SLOW_WRITER))
+        assert await read_health_changes(cluster, operator) == [Health.AT_RISK]
         network_rates.clear()
         assert await read_health_changes(cluster, operator) == [Health.HEALTHY]
 
-    run_health_script(play_script, edit_spec=partial(declare_rates, has_spare_server=has_spare_server))
+    run_health_script(play_script, edit_spec=partial(declare_rates, has_spare_server=False))
 
 
 @pytest.mark.parametrize("measured_bytes_per_s", [None, SLOT_BYTES_PER_S])

@@ -150,7 +150,7 @@ class CapacityMonitor:
         return slot_bytes_per_s + max([entry.bytes_per_s for entry in requirements if entry], default=0.0)
 
     def _update_writer_rate(self, name: str) -> None:
-        """As for a shortfall, fewer than SAMPLE_COUNT samples set no limit, unless the process was found slow before."""
+        """As for a shortfall, fewer than SAMPLE_COUNT samples set no limit, unless the process has one already."""
         spec, samples = self._membership.home_spec, self._samples[name]
         node = spec.nodes_by_name.get(name)
         is_conclusive = not 0 < len(samples) < SAMPLE_COUNT or name in self._writer_rates.limits
@@ -177,8 +177,12 @@ class CapacityMonitor:
         """A suspect is measured under load too, because a raw run may last for days."""
         if (member := self._select_slow_writer()) and self._writer_rates.is_suspect(member.node.name):
             return None if self._has_open_dump() else member
-        member = self._select_member() or member
-        return member if member and self._is_load_light() else None
+        if (due_member := self._select_member()) is None:
+            self._failed_nodes.clear()
+        if (member := due_member or member) and self._is_load_light():
+            return member
+        self._failed_nodes.clear()
+        return None
 
     def _select_slow_writer(self) -> Member | None:
         """Such a process may have lost all its leases, so that no rate is required of it."""
@@ -225,8 +229,6 @@ class CapacityMonitor:
                 rank = rank_measurement(member.node, member.incarnation, samples, self._requirements, now)
                 if rank and name not in self._failed_nodes:
                     ranks[member] = rank
-        if not ranks:
-            self._failed_nodes.clear()
         return min(ranks, key=ranks.__getitem__, default=None)
 
     async def _measure_member(self, member: Member) -> None:
