@@ -24,6 +24,6 @@ These variants failed on virtual time:
 `SEED_OFFSET`. Seed 3 has no margin: in three of them, some ticks counted as saved only after they had left the ring. The benchmark on 18 machines was not repeated.
 Two cases of `test_loss_reasons.py` no longer lost anything, so they now switch the proxies off to check the reason.
 
-**Cost.** Nothing is sent while slots keep up. With a saturated writer, up to 17% of the saved ticks were duplicates. In the simulated overload of 18 servers, the
+**Cost.** Nothing is sent while slots keep up. With a saturated writer, up to 18% of the saved ticks were duplicates, and the least headroom in six seeds was -0.4 to 3.6 s. In the simulated overload of 18 servers, the
 least headroom was 3.4 and 3.1 s in two seeds, against 3.5 s. The daemon protocol gains `TransferTicks`, and `ReportProgress` has a new reply.
 Proxies are chosen from the configuration with which the writer started.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -9,10 +10,13 @@ from msgspec.structs import replace
 from runctl.model.identifiers import CellId, SlotId
 from runctl.node.cell_links import CellLinks
 from runctl.node.link import ControllerLink
-from runctl.protocol.leases import Assignment, ProgressReceipt, ReportProgress
+from runctl.protocol.leases import Assignment, ReportProgress
 from runctl.readout.peers import PeerExchange
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
+
+# A saturated controller answers late, and still grants auxiliary leases.
+RECEIPT_LIFETIME_S = 2.0
 
 
 class CellMultiplexer:
@@ -24,10 +28,11 @@ class CellMultiplexer:
         # A slot is still reported for a moment after its assignment has ended, so entries are not removed.
         self._cells_by_slot: dict[SlotId, CellId] = {}
         # The latest report to each cell.
-        self._calls: dict[CellId, asyncio.Task[ProgressReceipt | None]] = {}
+        self._calls: dict[CellId, asyncio.Task[bool]] = {}
         # The cells whose controllers answer this process's reports.
         self.answering_cells: set[CellId] = set()
-        self._granting_cells: set[CellId] = set()
+        # When the controller of each cell last said that it can grant leases.
+        self._receipt_times: dict[CellId, float] = {}
         cells.on_leave = self._remove_assignment
 
     def set_assignment(self, connection: Connection, assignment: Assignment) -> None:
@@ -38,7 +43,8 @@ class CellMultiplexer:
 
     def has_controller(self, slot: SlotId) -> bool:
         """Return whether a controller could grant `slot` another lease."""
-        return self._cells_by_slot[slot] in self._granting_cells
+        receipt_time = self._receipt_times.get(self._cells_by_slot[slot], -math.inf)
+        return asyncio.get_running_loop().time() - receipt_time < RECEIPT_LIFETIME_S
 
     def forward_report(self, _: Connection, report: ReportProgress) -> None:
         """Pass on the report of a peer that its controller does not answer."""
@@ -51,16 +57,14 @@ class CellMultiplexer:
         parts = {cell: self._select_part(report, cell) for cell in links}
         # With one report in flight, a slow controller gets fewer reports instead of a backlog.
         new_calls = {
-            cell: asyncio.create_task(_call_controller(links[cell], part))
+            cell: asyncio.create_task(self._call_controller(links[cell], part))
             for cell, part in parts.items()
             if cell not in self._calls or self._calls[cell].done()
         }
         if new_calls:
             self._calls |= new_calls
             await asyncio.wait(new_calls.values(), timeout=links[self._cells.home_cell].timing.progress_interval_s)
-        receipts = {cell: self._calls[cell].result() for cell in parts if self._calls[cell].done()}
-        self.answering_cells = {cell for cell, receipt in receipts.items() if receipt}
-        self._granting_cells = {cell for cell, receipt in receipts.items() if receipt and receipt.can_grant_leases}
+        self.answering_cells = {cell for cell in parts if self._calls[cell].done() and self._calls[cell].result()}
         for cell, part in parts.items():
             if cell not in self.answering_cells and cell in self._assignments:
                 self._peers.relay_report(part, self._assignments[cell].addresses)
@@ -80,9 +84,10 @@ class CellMultiplexer:
         addresses = dict(item for assignment in self._assignments.values() for item in assignment.addresses.items())
         self._on_assignment(replace(latest, slots=slots, addresses=addresses))
 
-
-async def _call_controller(link: ControllerLink, report: ReportProgress) -> ProgressReceipt | None:
-    if link.is_connected:
-        with contextlib.suppress(TransportError):
-            return await link.call(report, link.timing.eviction_timeout_s)
-    return None
+    async def _call_controller(self, link: ControllerLink, report: ReportProgress) -> bool:
+        if link.is_connected:
+            with contextlib.suppress(TransportError):
+                if (await link.call(report, link.timing.eviction_timeout_s)).can_grant_leases:
+                    self._receipt_times[report.cell] = asyncio.get_running_loop().time()
+                return True
+        return False
