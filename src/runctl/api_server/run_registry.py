@@ -9,9 +9,11 @@ from runctl.api.errors import NotFoundError
 from runctl.api_server.context import ApiContext
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.api_server.slot_statuses import read_slot_records
-from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, Table, parse_log_key
+from runctl.api_server.store_guard import StoreGuard
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, TRIMS, Table, parse_log_key
 from runctl.etcd.store import LIST_TIMEOUT_S, Store
-from runctl.model.archive import ArchiveLoss
+from runctl.model.archive import ArchiveLoss, ArchiveRebuild
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap, GapReason, LogGap, merge_gaps
@@ -88,14 +90,18 @@ async def read_control(context: ApiContext) -> ControlRecord:
 async def read_numbered_record(context: ApiContext, table: Table[RecordT], number: int) -> RecordT:
     record, _ = await context.read_record(table, number)
     if record is None:
+        # An older store lacks the record until it is recovered, which can happen during the verification.
+        await context.get_service(StoreGuard).verify_store()
+        record, _ = await context.read_record(table, number)
+    if record is None:
         noun = "run" if table.prefix == RUNS.prefix else "dump"
         raise NotFoundError(f"unknown {noun} {number}; see `runctl get {noun}s`")
     return record
 
 
 async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
-    rebuild_tick, _ = await context.read_record(REBUILD)
-    rebuild_tick = MAX_TICK if rebuild_tick is None else rebuild_tick
+    rebuild, archive_rebuild = (await context.store.get_keys([REBUILD.prefix, ARCHIVE_REBUILD.prefix])).entries
+    rebuild_tick = MAX_TICK if rebuild.value is None else REBUILD.decode(rebuild.value)
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
     progress = await _fetch_progress(context, undecided) if undecided else []
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
@@ -106,8 +112,20 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     losses = [LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value]
     # These come last, so that ticks which were lost before they were archived keep their reason.
     losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
+    if archive_rebuild.value:
+        losses += await _list_unexamined_gaps(context.store, ARCHIVE_REBUILD.decode(archive_rebuild.value))
     latest_records = await _read_unsettled_again(context.store, records)
     return CaptureSnapshot(losses, progress, present_tick, latest_records, rebuild_tick)
+
+
+async def _list_unexamined_gaps(store: Store, rebuild: ArchiveRebuild) -> list[LogGap]:
+    """Trimmed ticks count as saved, but an older store has forgotten which of them were lost."""
+    entries, _ = await store.get_range(TRIMS.prefix, TRIMS.prefix_end, timeout_s=LIST_TIMEOUT_S)
+    trimmed_ticks = {parse_log_key(TRIMS, key): TRIMS.decode(value) for key, value, _ in entries if value}
+    return [
+        LogGap(slot, stream, Gap(start_tick, end_tick, GapReason.PENDING))
+        for slot, stream, start_tick, end_tick in rebuild.list_unexamined_ranges(trimmed_ticks)
+    ]
 
 
 async def _fetch_progress(context: ApiContext, records: Sequence[CaptureRecord]) -> list[LogProgress]:

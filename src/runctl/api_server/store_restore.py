@@ -4,7 +4,6 @@ Leases, extents, trims and the catalogue are left out, because the controller re
 locks, alarms and directives, which describe a past moment. Of the catalogue, only the off-site marks are restored.
 """
 
-from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any
 
@@ -24,12 +23,11 @@ from runctl.etcd.shift_tables import (
     TOKENS,
 )
 from runctl.etcd.store import ABSENT_REVISION, Store, Transaction
-from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
-from runctl.model.gaps import Gap
-from runctl.model.ticks import Tick, TickRange, TickSet
+from runctl.model.gaps import LogGap
+from runctl.model.ticks import Tick
 from runctl.runs.live_time_records import LIVE_TIME
-from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, build_registry_version_put, settle_record
+from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, build_registry_version_put, plan_missing_losses, settle_record
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
@@ -62,7 +60,8 @@ async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any
     stored = {entry.key: entry for entry in (await store.get_keys([SPEC.prefix, *records])).entries}
     stored_spec = stored[SPEC.prefix].value
     spec = SPEC.decode(stored_spec) if stored_spec else records.get(SPEC.prefix, (SPEC, None))[1]
-    puts = await _plan_losses(store, {key: record for key, (table, record) in records.items() if table is LOSSES})
+    losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, (table, gap) in records.items() if table is LOSSES]
+    puts = await plan_missing_losses(store, losses)
     for key, (table, record) in records.items():
         current = None if (value := stored[key].value) is None else table.decode(value)
         if table is CONTROL:
@@ -94,20 +93,3 @@ def _merge_control(backup: ControlRecord, current: ControlRecord | None) -> Cont
         last_dump_number=max(current.last_dump_number, backup.last_dump_number + SKIPPED_NUMBER_COUNT),
         schedule_version=max(current.schedule_version, backup.schedule_version) + 1,
     )
-
-
-async def _plan_losses(store: Store, losses: Mapping[str, Gap]) -> dict[str, bytes]:
-    """Return the puts for the ticks of `losses` that the loss index does not cover."""
-    if not losses:
-        return {}
-    indexed: defaultdict[LogId, list[TickRange]] = defaultdict(list)
-    for key, value, _ in (await store.get_range(LOSSES.prefix, LOSSES.prefix_end)).entries:
-        loss = LOSSES.decode(value or b"")
-        indexed[parse_log_key(LOSSES, key)].append((loss.start_tick, loss.end_tick))
-    indexed_ticks = defaultdict(TickSet, {log: TickSet(ranges) for log, ranges in indexed.items()})
-    puts = {}
-    for key, loss in losses.items():
-        log = parse_log_key(LOSSES, key)
-        for start_tick, end_tick in indexed_ticks[log].list_missing_ranges(loss.start_tick, loss.end_tick):
-            puts[LOSSES.build_key(*log, start_tick)] = LOSSES.encode(Gap(start_tick, end_tick, loss.reason))
-    return puts

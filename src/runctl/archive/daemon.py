@@ -11,6 +11,7 @@ import psutil
 
 from runctl.archive.disk import RateLimiter
 from runctl.archive.file_server import FileServer
+from runctl.archive.history_server import HistoryServer
 from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
 from runctl.archive.source import DataSource
@@ -140,6 +141,7 @@ async def run_daemon(context: NodeContext) -> None:
     source = DataSource(ControlPlaneClient(link.call, cells), peers)
     controller_router.add(CellDirectory, lambda _, directory: cells.set_directory(directory))
     controller_router.add(PollArchiver, Archiver(repository, source).handle_poll)
+    HistoryServer(repository, scrubber).add_handlers(controller_router)
     listener = await context.network.listen(context.node.address, FileServer(repository, scrubber))
     with contextlib.closing(listener), contextlib.closing(peers):
         async with asyncio.TaskGroup() as tasks:

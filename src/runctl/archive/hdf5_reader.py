@@ -69,6 +69,9 @@ class Hdf5Reader:
     def close(self) -> None:
         self._file.close()
 
+    def list_gaps(self, slot: SlotId, stream: Stream) -> list[Gap]:
+        return self._open_log(slot, stream).gaps
+
     def read_blocks(self, ranges: Iterable[LogRange], max_bytes: int) -> list[Block]:
         """Return a non-empty prefix of the concatenation of `ranges`, of about `max_bytes` at most."""
         blocks: list[Block] = []

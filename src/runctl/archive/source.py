@@ -196,7 +196,9 @@ class SavedLog:
                 raise LostRangeError(block, located.location.file.name if located.location else None)
             end_tick = min(end_tick, loss.start_tick)
         if located.location is None:
-            end_tick = min(located.next_stored_tick, self.layout.trimmed_tick, end_tick)
+            if located.undecided_tick <= start_tick < self.layout.trimmed_tick:
+                raise UnreadableRangeError(f"no archiver has reported a file or a release of {log_range} yet")
+            end_tick = min(located.next_stored_tick, located.undecided_tick, self.layout.trimmed_tick, end_tick)
             raise ReleasedRangeError(log_range._replace(end_tick=end_tick))
         return located.location
 

@@ -67,6 +67,10 @@ class LogFacts(Struct, kw_only=True):
     queued_tick: Tick = MAX_TICK
     # No new window can start before this tick or before a tick that is saved, whichever is lower.
     requestable_tick: Tick = MIN_TICK
+    # Both are empty unless the log is rebuilt: the past ticks that the registry's runs and dumps requested, and the
+    # ticks that the archive has, or None until those are known.
+    history: list[TickRange] = []
+    archived: list[TickRange] | None = []
 
 
 @dataclass
@@ -116,6 +120,7 @@ def decide_slot(
             decision.is_partial |= has_advanced or examined.ranges[-1][1] < MAX_TICK
         open_holes = clip_ranges(holes[:-1], decision.record.logs[stream].final_tick, MAX_TICK)
         has_requested_hole |= bool(open_holes and intersect_ranges(open_holes, facts.requested))
+        has_requested_hole |= _has_undecided_history(decision.record.logs[stream], facts, holes)
 
     def is_finished(lease: Lease) -> bool:
         # A lease that explains a hole, by a lost node or by a forgotten record, stays until the hole is committed.
@@ -132,6 +137,12 @@ def decide_slot(
         final_ticks = {stream: record.logs[stream].final_tick for stream in logs}
         decision.fence = FenceEntry(record.slot, record.list_retired_epochs(), fence_ticks, final_ticks)
     return decision
+
+
+def _has_undecided_history(state: LogState, facts: LogFacts, holes: list[TickRange]) -> bool:
+    """A past run or dump can lie after the log's last data, or in a skipped range if a backup has added it."""
+    undecided = [*state.skipped, *clip_ranges(holes[-1:], state.final_tick, MAX_TICK)] if facts.history else []
+    return bool(undecided and intersect_ranges(facts.history, undecided))
 
 
 def _find_trimmed_tick(stream: Stream, facts: LogFacts, answers: Collection[FenceAnswer]) -> Tick:
@@ -256,7 +267,19 @@ def _close_holes(
         ticks = [compute_fenced_tick(lease, stream, answers, excluded_nodes) for lease in record.leases]
         return min(ticks, default=MAX_TICK)
 
+    if facts.archived is None and intersect_ranges(facts.history, state.skipped):
+        return MIN_TICK
     closable = list_closable_holes(facts, holes, horizon_tick)
+    if facts.archived != []:
+        # Storage nodes that were replaced since a trim know neither the trim nor the data, so such a hole is no loss.
+        archived = facts.requested if facts.archived is None else intersect_ranges(facts.requested, facts.archived)
+        closable = clip_ranges(closable, MIN_TICK, min(intersect_ranges(closable, archived), default=(MAX_TICK,))[0])
+        if facts.archived:
+            # A new installation has skipped these ticks before a backup added their run or dump.
+            restored = intersect_ranges(intersect_ranges(archived, facts.history), facts.timely)
+            state = replace(state, skipped=tuple(subtract_ranges(state.skipped, restored)))
+            rebuilt_tick = _find_rebuilt_tick(record, stream, answers, lost_nodes)
+            _trim_archived_hole(decision, stream, facts, holes[0], min(horizon_tick, rebuilt_tick))
     uncopied_tick = min([MAX_TICK, *(extent.start_tick for copied, extent in decision.copies if copied is stream)])
     closed = closable and clip_ranges(closable, MIN_TICK, find_fenced_tick(lost_nodes))
     fence_tick = MIN_TICK if closed == closable else closable[-1][1]
@@ -279,6 +302,26 @@ def _close_holes(
         skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]
     record.logs[stream] = LogState(final_tick, _finalize_epochs(decision, stream, facts, final_tick), tuple(skipped))
     return fence_tick
+
+
+def _find_rebuilt_tick(
+    record: SlotRecord, stream: Stream, answers: Mapping[str, FenceAnswer], lost_nodes: Collection[str]
+) -> Tick:
+    """Return the tick below which `answers` show all that the forgotten leases have stored."""
+    leases = [lease for lease in record.leases if lease.writer is None]
+    return min((compute_fenced_tick(lease, stream, answers, lost_nodes) for lease in leases), default=MIN_TICK)
+
+
+def _trim_archived_hole(
+    decision: SlotDecision, stream: Stream, facts: LogFacts, hole: TickRange, limit_tick: Tick
+) -> None:
+    """Restore the trim of the log's first hole. Earlier data must be trimmed first, so this deletes nothing."""
+    start_tick, extents = hole[0], decision.extents.get(stream, facts.committed_extents)
+    if decision.copies or decision.omitted_ticks or (extents and extents[0].start_tick < start_tick):
+        return
+    archived = clip_ranges(facts.archived or [], start_tick, min(hole[1], limit_tick))
+    if archived and archived[0][0] == start_tick and clip_ranges(facts.requested, *archived[0]):
+        decision.trimmed_ticks[stream], decision.is_urgent = archived[0][1], True
 
 
 def _list_new_losses(

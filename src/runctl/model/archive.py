@@ -1,16 +1,16 @@
 """The records of the file catalogue."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from enum import StrEnum
 
 from msgspec import Struct, field
 
-from runctl.model.blocks import LogRange
+from runctl.model.blocks import LogId, LogRange
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.slot_ranges import SlotRanges, compress_slots, expand_slots
-from runctl.model.ticks import Tick, TickRange
+from runctl.model.ticks import MIN_TICK, Tick, TickRange
 
 # The suffix of a file that is not complete yet.
 WRITING_SUFFIX = ".writing"
@@ -72,6 +72,32 @@ class ArchiveLoss(Struct, frozen=True):
     ranges: tuple[FileRange, ...] = field(name="extents")
     # `pending` or `storage_lost`.
     reason: GapReason
+
+
+class ArchiveRebuild(Struct, frozen=True):
+    """The trimmed ticks whose files, releases and losses a recovered store has. It may lack those of later ticks."""
+
+    examined: dict[Stream, tuple[FileRange, ...]] = {}
+
+    def get_examined_tick(self, slot: SlotId, stream: Stream) -> Tick:
+        file_range = find_file_range(self.examined.get(stream, ()), slot)
+        return file_range.end_tick if file_range else MIN_TICK
+
+    def list_unexamined_ranges(self, trimmed_ticks: Mapping[LogId, Tick]) -> list[LogRange]:
+        examined_ticks = {
+            (part.slot, stream): part.end_tick
+            for stream, ranges in self.examined.items()
+            for part in iterate_log_ranges(stream, ranges)
+        }
+        ranges = (LogRange(*log, examined_ticks.get(log, MIN_TICK), tick) for log, tick in trimmed_ticks.items())
+        return sorted(part for part in ranges if part.start_tick < part.end_tick)
+
+
+def build_archive_rebuild(trimmed_ticks: Mapping[LogId, Tick]) -> ArchiveRebuild:
+    ranges = [LogRange(*log, MIN_TICK, tick) for log, tick in trimmed_ticks.items()]
+    return ArchiveRebuild(
+        {stream: build_file_ranges(part for part in ranges if part.stream is stream) for stream in Stream}
+    )
 
 
 def find_file_range(ranges: Iterable[FileRange], slot: SlotId) -> FileRange | None:

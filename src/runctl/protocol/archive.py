@@ -15,7 +15,7 @@ from runctl.model.blocks import Block, LogRange
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, SlotId, Stream
-from runctl.model.ticks import Tick
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.protocol.base import Done, Message, Request
 from runctl.protocol.storage import Trim
 
@@ -145,6 +145,8 @@ class TickLocation(Message):
     next_stored_tick: Tick
     # The first range of the log that ends after the requested tick and was lost with its archive file.
     next_loss: Gap | None = None
+    # From this tick on, a trimmed tick without a file or a loss is not known to have been released.
+    undecided_tick: Tick = MAX_TICK
 
 
 class LocateArchivedTick(Request[TickLocation]):
@@ -246,6 +248,8 @@ class PlanArchive(Request[ArchivePlan], kw_only=True):
 
     trims_revision: int
     directives_revision: int
+    # The revision of ARCHIVE_REBUILD, once the lists have the files that an older store had forgotten.
+    rebuild_revision: int = 0
     catalogued: list[StreamRanges]
     # Those catalogued files whose ticks may be trimmed.
     protected: list[StreamRanges]

@@ -1,12 +1,18 @@
-"""Brings the control record and the registry of an older store up to what the cluster has seen."""
+"""Brings the control record, the registry and the loss index of an older store up to what the cluster has seen."""
 
 import secrets
+from collections import defaultdict
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from runctl.etcd.keys import LOSSES, parse_log_key
+from runctl.etcd.store import LIST_TIMEOUT_S, Store
+from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord, DumpRecord, RunState
+from runctl.model.gaps import Gap, LogGap
 from runctl.model.run_state_cache import RecordT
-from runctl.model.ticks import MAX_TICK, Tick, clip_ranges
+from runctl.model.ticks import MAX_TICK, Tick, TickRange, TickSet, clip_ranges
 from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.change import ControlChange
 from runctl.runs.tables import REGISTRY_VERSION
@@ -48,3 +54,20 @@ def settle_record(record: RecordT, end_tick: Tick) -> RecordT:
         record = replace(record, stop_tick=max(record.start_tick, end_tick), end_reason=LOST_END_REASON)
     pauses = tuple(clip_ranges(record.pauses, record.start_tick, record.stop_tick))
     return replace(record, state=RunState.STOPPED, pauses=pauses, deferred_action=None, is_saved=True, is_settled=True)
+
+
+async def plan_missing_losses(store: Store, losses: Sequence[LogGap]) -> dict[str, bytes]:
+    """Return the puts for the ticks of `losses` that the loss index does not cover."""
+    if not losses:
+        return {}
+    indexed: defaultdict[LogId, list[TickRange]] = defaultdict(list)
+    for key, value, _ in (await store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S)).entries:
+        loss = LOSSES.decode(value or b"")
+        indexed[parse_log_key(LOSSES, key)].append((loss.start_tick, loss.end_tick))
+    indexed_ticks = defaultdict(TickSet, {log: TickSet(ranges) for log, ranges in indexed.items()})
+    puts = {}
+    for slot, stream, loss in losses:
+        log = slot, stream
+        for start_tick, end_tick in indexed_ticks[log].list_missing_ranges(loss.start_tick, loss.end_tick):
+            puts[LOSSES.build_key(*log, start_tick)] = LOSSES.encode(Gap(start_tick, end_tick, loss.reason))
+    return puts

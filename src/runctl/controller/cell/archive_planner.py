@@ -20,6 +20,7 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.span_history import SpanHistory
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import DIRECTIVES, TRIMS, parse_log_key
 from runctl.etcd.store import StoreUnavailableError
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
@@ -29,6 +30,7 @@ from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.slot_ranges import expand_slots
 from runctl.model.ticks import (
+    MAX_TICK,
     MIN_TICK,
     Tick,
     TickRange,
@@ -114,16 +116,24 @@ class ArchivePlanner:
         router.add(CheckArchived, self._check_archived)
 
     def list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
-        """Return None unless the run controller has described the catalogue recently, and after any `declare-lost`."""
+        """Return None unless the run controller has described the whole catalogue recently, since any declaration."""
         request, revision = self._latest_request, self._store.mirror.get_view(DIRECTIVES).get_revision()
         is_recent = get_monotonic_time() - self._request_time < _MAX_CATALOGUE_AGE_S
         if request is None or request.directives_revision < revision or not is_recent:
+            return None
+        if request.rebuild_revision < self._store.mirror.get_view(ARCHIVE_REBUILD).get_revision():
             return None
         ranges = [(MIN_TICK, self._table.get_trimmed_tick(slot, stream))]
         for file in request.catalogued:
             if file.stream is stream and (file_range := find_file_range(file.ranges, slot)):
                 ranges.append((file_range.start_tick, file_range.end_tick))
         return clip_ranges(merge_ranges(ranges), *ticks)
+
+    def list_recovered_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange] | None:
+        """Return the archived ticks of a log whose trims etcd may have forgotten, or None until they are known."""
+        if self._store.mirror.get_view(ARCHIVE_REBUILD).get() is None:
+            return []
+        return self.list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK))
 
     async def _wait_for_trims(self, revision: int) -> None:
         """A request omits the files that are trimmed, so with older trims their ticks would seem not to be archived."""

@@ -120,7 +120,7 @@ class CellTerm(ActiveTerm):
             self._settlement,
             self._schedule_lag,
             self._headroom,
-            *self._create_slot_reconcilers(history),
+            *self._create_slot_reconcilers(history, archive),
             self._create_repair_reconciler(archive),
             self._create_capacity_monitor(),
             self._recovery,
@@ -141,7 +141,7 @@ class CellTerm(ActiveTerm):
         )
         self.router.add(MeasureFollowerLags, FollowerBacklogs(membership, slots, progress).measure_lags)
 
-    def _create_slot_reconcilers(self, history_schedule: Schedule) -> list[Reconciler]:
+    def _create_slot_reconcilers(self, history_schedule: Schedule, archive: ArchivePlanner) -> list[Reconciler]:
         table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
         clock, specs = self._clock, self.store.mirror.get_view(SPEC)
         assignments = AssignmentPublisher(table, progress, membership, self.work, lambda: self.store.directives)
@@ -159,7 +159,14 @@ class CellTerm(ActiveTerm):
         )
         history = RequestIndex(history_schedule, self.membership.spec)
         logs = LogReconciler(
-            table, progress, requests, history, membership, lambda: self.store.directives, clock.get_passed_tick
+            table,
+            progress,
+            requests,
+            history,
+            membership,
+            lambda: self.store.directives,
+            clock.get_passed_tick,
+            archive.list_recovered_ranges,
         )
         MoveService(self.router, table, membership, leases, self.store.etcd)
         self.publisher.senders.append(assignments.mark_member)

@@ -19,10 +19,12 @@ from runctl.controller.run.agent_specs import AgentSpecs
 from runctl.controller.run.witness import RunWitness
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import CELL_RECOVERIES, DIRECTIVES, RECOVERY, SPEC, Table
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.keys import CELL_RECOVERIES, DIRECTIVES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
 from runctl.etcd.store import LIST_TIMEOUT_S, STORE_RETRY_INTERVAL_S, Outcome, StoreUnavailableError, Transaction
+from runctl.model.archive import build_archive_rebuild
 from runctl.model.control import ControlRecord
 from runctl.model.formatting import format_tick
 from runctl.model.health import Condition, Health
@@ -77,6 +79,14 @@ class RunStateRecovery:
             if self._is_waiting_for_spec:
                 remedy = "start the servers that are down; no agent that answers has the latest configuration"
             yield Condition(key="store_recovery", health=Health.DEGRADED, cause=cause, remedy=remedy)
+        elif self._store.mirror.get_view(ARCHIVE_REBUILD).get() is not None:
+            yield Condition(
+                key="archive_recovery",
+                health=Health.AT_RISK,
+                cause="etcd was older than the cluster, and the archive's files, releases and losses are being read",
+                remedy="if this lasts, restore the archivers and storage servers that are down, or "
+                "`runctl declare-lost` them",
+            )
 
     def _observe_request(self, _key: str, _old: str | None, evidence: str | None) -> None:
         """A cell has found that the store is older. The reconcilers have acted on it, so a new term must recover it."""
@@ -141,6 +151,10 @@ class RunStateRecovery:
             puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
         puts |= {CELL_RECOVERIES.build_key(cell): CELL_RECOVERIES.encode(evidence) for cell in change.spec.cell_ids}
         puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
+        if change.spec.list_nodes(NodeKind.ARCHIVER):
+            trimmed_ticks = {parse_log_key(TRIMS, key): tick for key, tick in mirror.get_view(TRIMS).values.items()}
+            rebuild = mirror.get_view(ARCHIVE_REBUILD).get() or build_archive_rebuild(trimmed_ticks)
+            puts[ARCHIVE_REBUILD.prefix] = ARCHIVE_REBUILD.encode(rebuild)
         # Declared processes are placed again, with epochs that derive from this term.
         deletes = [RECOVERY.prefix, RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
         transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])

@@ -13,9 +13,11 @@ from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.schedule import compute_max_lookback_s
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, floor_to_grid, merge_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, floor_to_grid, merge_ranges, to_ticks
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 from runctl.protocol.storage import Priority
+
+ArchivedRangeLookup = Callable[[SlotId, Stream], list[TickRange] | None]
 
 
 def is_rebuilding(record: SlotRecord) -> bool:
@@ -39,6 +41,7 @@ class FactCollector:
         history: RequestIndex,
         membership: Membership,
         get_past_tick: Callable[[], Tick | None],
+        list_archived_ranges: ArchivedRangeLookup,
     ) -> None:
         """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted.
 
@@ -51,6 +54,7 @@ class FactCollector:
         self._membership = membership
         self._clock = membership.clock
         self._get_past_tick = get_past_tick
+        self._list_archived_ranges = list_archived_ranges
         self._start_time = self._clock.time
 
     def find_ring_tick(self, age_s: float = 0.0) -> Tick:
@@ -87,6 +91,7 @@ class FactCollector:
         slot_spec = spec.slots_by_id.get(slot)
         indexes = [self._requests, self._history] if is_rebuilding(record) else [self._requests]
         requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
+        history = [ticks for request in requests[1:] for ticks in request.ranges]
         return LogFacts(
             trimmed_tick=self._table.get_trimmed_tick(slot, stream),
             committed_extents=self._table.extents.list_values(slot, stream),
@@ -103,6 +108,8 @@ class FactCollector:
             ),
             queued_tick=MIN_TICK if self._is_schedule_outdated(record) else queued_tick,
             requestable_tick=self.find_requestable_tick(slot, stream),
+            history=clip_ranges(history, MIN_TICK, self._get_past_tick() or MAX_TICK) if history else [],
+            archived=self._list_archived_ranges(slot, stream) if is_rebuilding(record) else [],
         )
 
     def _is_schedule_outdated(self, record: SlotRecord) -> bool:

@@ -22,7 +22,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from runctl.controller.cell.slots.fences import FenceSender
-from runctl.controller.cell.slots.log_facts import FactCollector, is_rebuilding
+from runctl.controller.cell.slots.log_facts import ArchivedRangeLookup, FactCollector, is_rebuilding
 from runctl.controller.cell.slots.nodesets import NodesetSelector
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.requests import RequestIndex
@@ -63,11 +63,12 @@ class LogReconciler:
         membership: Membership,
         get_directives: Callable[[], Directives],
         get_past_tick: Callable[[], Tick | None],
+        list_archived_ranges: ArchivedRangeLookup,
     ) -> None:
         self._table = table
         self._progress = progress
         self._requests = requests
-        self._facts = FactCollector(table, progress, requests, history, membership, get_past_tick)
+        self._facts = FactCollector(table, progress, requests, history, membership, get_past_tick, list_archived_ranges)
         self._membership = membership
         self._work = work = progress.work
         self._get_directives = get_directives

@@ -1,6 +1,7 @@
 """Finds archive files and their copies, by tick, name, run or dump."""
 
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
@@ -34,6 +35,7 @@ class FileLookup:
     _pool: ArchiverPool
     _losses: ArchiveLossRecorder
     _work: WorkQueue
+    _is_catalogue_complete: Callable[[], bool] = lambda: True
 
     def add_handlers(self, router: Router) -> None:
         router.add(LocateArchivedTick, self._locate_tick)
@@ -43,15 +45,25 @@ class FileLookup:
         await self.catalogue.loaded.wait()
         file, next_tick = self.catalogue.locate_tick(request.slot, request.stream, request.tick)
         next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick)
-        return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss)
+        undecided_tick = self._losses.find_undecided_tick(request.slot, request.stream, request.tick)
+        return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss, undecided_tick)
 
     async def _list_files(self, _: Connection, request: GetArchiveFiles) -> FileLocationList:
         await self.catalogue.loaded.wait()
+        self._check_catalogue()
         files = await self.select_files(request.selection) if request.selection else self.catalogue.files
         names = sorted(
             name for name, file in files.items() if name > request.after_name and file.state is FileState.STORED
         )
         return FileLocationList([self._locate_file(files[name]) for name in names[:_PAGE_SIZE]])
+
+    def _check_catalogue(self) -> None:
+        if not self._is_catalogue_complete():
+            raise RefusedError(
+                "the files are not known yet, because etcd was older than the cluster and too few archivers have "
+                "answered since; see `runctl status`",
+                "unavailable",
+            )
 
     def _locate_file(self, file: ArchiveFile) -> FileLocation:
         copies = []
@@ -81,6 +93,7 @@ class FileLookup:
         return selected
 
     async def select_files(self, selection: FileSelection) -> dict[str, ArchiveFile]:
+        self._check_catalogue()
         spans = await self.select_spans(selection)
         files = self.catalogue.files
         for name in selection.names:

@@ -16,6 +16,7 @@ from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import ARCHIVE_LOSSES
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, Transaction
@@ -31,7 +32,10 @@ from runctl.model.blocks import LogRange
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import MIN_TICK, Tick
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+
+# The start of the name of a loss whose file is not known, because an older store has forgotten it.
+UNLISTED_PREFIX = "unlisted/"
 
 
 @dataclass(eq=False)
@@ -49,7 +53,7 @@ class ArchiveLossRecorder:
     async def reconcile_losses(self) -> None:
         """Commit one transaction of changes. Call it after `reconcile_copies`."""
         names = {file.name for file in self._copies.underreplicated_files if self._copies.has_no_usable_copy(file)}
-        names.update(key.removeprefix(ARCHIVE_LOSSES.prefix) for key in self._view.values)
+        names.update(name for name in self.get_losses() if not name.startswith(UNLISTED_PREFIX))
         changes: dict[str, ArchiveLoss | None] = {}
 
         def collect_change(name: str) -> None:
@@ -58,16 +62,27 @@ class ArchiveLossRecorder:
 
         await self._work.run_for_keys(collect_change, sorted(names), WorkPriority.ARCHIVE)
         if changes:
-            await self._commit_losses(changes)
+            await self.commit_losses(changes)
+
+    def get_losses(self) -> dict[str, ArchiveLoss]:
+        return {key.removeprefix(ARCHIVE_LOSSES.prefix): loss for key, loss in self._view.values.items()}
+
+    def find_undecided_tick(self, slot: SlotId, stream: Stream, tick: Tick) -> Tick:
+        """Return the first tick from `tick` on for which the lack of a file or a loss does not prove a release."""
+        ticks = [gap.start_tick for gap in self._iterate_gaps(slot, stream, tick) if not gap.reason.is_loss]
+        if (rebuild := self._store.mirror.get_view(ARCHIVE_REBUILD).get()) is not None:
+            ticks.append(rebuild.get_examined_tick(slot, stream))
+        return max(tick, min(ticks, default=MAX_TICK))
 
     def find_next_loss(self, slot: SlotId, stream: Stream, tick: Tick) -> Gap | None:
         """Return the log's first `storage_lost` range that ends after `tick`."""
-        gaps = (
-            Gap(file_range.start_tick, file_range.end_tick, loss.reason)
-            for loss in self._view.values.values()
-            if loss.stream is stream and loss.reason.is_loss and (file_range := find_file_range(loss.ranges, slot))
-        )
-        return min((gap for gap in gaps if gap.end_tick > tick), default=None)
+        return min((gap for gap in self._iterate_gaps(slot, stream, tick) if gap.reason.is_loss), default=None)
+
+    def _iterate_gaps(self, slot: SlotId, stream: Stream, tick: Tick) -> Iterator[Gap]:
+        for loss in self._view.values.values():
+            for file_range in loss.ranges if loss.stream is stream else ():
+                if file_range.end_tick > tick and find_file_range([file_range], slot):
+                    yield Gap(file_range.start_tick, file_range.end_tick, loss.reason)
 
     def choose_release_state(self, name: str) -> FileState:
         """A lost file is withdrawn, so that its ticks that are still underground are archived again, not trimmed."""
@@ -92,7 +107,8 @@ class ArchiveLossRecorder:
             if start_tick < (trimmed_tick := self._copies.trimmed_ticks.get((slot, stream), MIN_TICK)):
                 yield LogRange(slot, stream, start_tick, min(end_tick, trimmed_tick))
 
-    async def _commit_losses(self, changes: dict[str, ArchiveLoss | None]) -> None:
+    async def commit_losses(self, changes: dict[str, ArchiveLoss | None]) -> bool:
+        """Write or, for None, delete losses. Return whether that is known to have applied."""
         compares = {ARCHIVE_LOSSES.build_key(name): self._view.get_revision(name) for name in changes}
         puts = {ARCHIVE_LOSSES.build_key(name): ARCHIVE_LOSSES.encode(loss) for name, loss in changes.items() if loss}
         result = await self._store.commit(Transaction(compares, puts, [key for key in compares if key not in puts]))
@@ -101,3 +117,4 @@ class ArchiveLossRecorder:
         lost_names = [name for name, loss in changes.items() if loss and loss.reason.is_loss]
         if lost_names and result.outcome is Outcome.APPLIED:
             self._store.record_event("storage_lost", f"the archived data in {format_names(lost_names)} is lost")
+        return result.outcome is Outcome.APPLIED

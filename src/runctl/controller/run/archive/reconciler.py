@@ -20,6 +20,7 @@ from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.run.archive.health import ArchiveHealth
 from runctl.controller.run.archive.lookup import FileLookup
 from runctl.controller.run.archive.losses import ArchiveLossRecorder
+from runctl.controller.run.archive.recovery import ArchiveRecovery
 from runctl.controller.run.archive.requests import ReleaseService
 from runctl.controller.run.archive.tasks import TaskAssigner
 from runctl.controller.run.cells import CellMonitor
@@ -86,7 +87,12 @@ class ArchiveReconciler:
         self._losses = ArchiveLossRecorder(
             store, self._catalogue, self._pool, self.copies, self._work, self._loss_mirror
         )
-        lookup = FileLookup(self._catalogue, self._history, self._pool, self._losses, self._work)
+        self._recovery = recovery = ArchiveRecovery(
+            store, membership, self._catalogue, self._pool, self.copies, self._losses
+        )
+        lookup = FileLookup(
+            self._catalogue, self._history, self._pool, self._losses, self._work, lambda: recovery.is_catalogue_complete
+        )
         lookup.add_handlers(self._router)
         ReleaseService(store, membership, cells, self._clock, lookup, self._losses).add_handlers(self._router)
 
@@ -95,6 +101,7 @@ class ArchiveReconciler:
         await self._catalogue.load_files()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._pool.run())
+            group.create_task(self._recovery.run())
             await self._reconcile_forever()
 
     async def _reconcile_forever(self) -> None:
@@ -108,8 +115,7 @@ class ArchiveReconciler:
                     await self._history.refresh_spans()
                     self._assess_underground()
                     self._pool.mark_overdue_tasks()
-                    await self.copies.reconcile_copies()
-                    await self._losses.reconcile_losses()
+                    await self._recovery.reconcile_catalogue()
                     # A plan has only each log's next file. With an old one, a run would overtake a dump.
                     await self._commit_trims(await self._plan_files())
                     self._forget_trimmed_files()
@@ -148,13 +154,14 @@ class ArchiveReconciler:
         new_names = catalogue.unsettled_names - catalogue.files.keys()
         staged = [view.copies[name].file for name in new_names for view in views if name in view.copies]
         tasks = [task for task in self._pool.list_awaited_tasks() if isinstance(task, WriteTask)]
+        released = self._recovery.list_released_ranges()
+        protected = [file for file in catalogue.untrimmed_files.values() if self.copies.is_protected(file)]
         return PlanArchive(
             trims_revision=catalogue.get_trims_revision(),
             directives_revision=self._store.mirror.get_view(DIRECTIVES).get_revision(),
-            catalogued=list_stream_ranges(catalogue.list_untrimmed_files()),
-            protected=list_stream_ranges(
-                file for file in catalogue.untrimmed_files.values() if self.copies.is_protected(file)
-            ),
+            rebuild_revision=self._recovery.get_rebuild_revision(),
+            catalogued=list_stream_ranges(catalogue.list_untrimmed_files()) + released,
+            protected=list_stream_ranges(protected) + released,
             unfinished=list_stream_ranges([*staged, *tasks]),
             file_bytes=self._compute_file_bytes(),
             archiver_count=sum(view.is_current and not view.is_draining for view in views),

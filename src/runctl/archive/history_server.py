@@ -1,0 +1,55 @@
+"""Tells a run controller that recovers an older store which files were released, and which losses a file lists."""
+
+import asyncio
+from contextlib import closing
+
+from runctl.archive.hdf5_reader import Hdf5Reader
+from runctl.archive.repository import FileRepository, read_released_files
+from runctl.archive.scrub import Scrubber
+from runctl.model.archive import ArchiveFile, iterate_log_ranges
+from runctl.model.gaps import LogGap
+from runctl.protocol.archive_history import FileLosses, ReadFileLosses, ReadReleaseLog, ReleaseLogPage
+from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
+
+_PAGE_SIZE = 500
+
+
+class HistoryServer:
+    def __init__(self, repository: FileRepository, scrubber: Scrubber) -> None:
+        self._repository = repository
+        self._scrubber = scrubber
+        # The log as it was at the request for its first page.
+        self._released_files: list[ArchiveFile] | None = None
+
+    def add_handlers(self, router: Router) -> None:
+        router.add(ReadReleaseLog, self._read_release_log)
+        router.add(ReadFileLosses, self._read_file_losses)
+
+    async def _read_release_log(self, _: Connection, request: ReadReleaseLog) -> ReleaseLogPage:
+        files = self._released_files
+        if request.start_index == 0 or files is None:
+            files = await asyncio.to_thread(read_released_files, self._repository.directory.parent)
+        page = files[request.start_index : request.start_index + _PAGE_SIZE]
+        self._released_files = files if page else None
+        return ReleaseLogPage(page)
+
+    async def _read_file_losses(self, _: Connection, request: ReadFileLosses) -> FileLosses:
+        file = self._repository.get_published_file(request.name)
+        if file is None:
+            raise RefusedError(f"this archiver has no intact copy of {request.name}")
+        try:
+            return FileLosses(await asyncio.to_thread(self._list_losses, file))
+        except Exception as error:
+            # h5py reports damaged metadata with many exception types.
+            self._scrubber.start_check(file.name)
+            raise RefusedError(f"cannot read {file.name}: {error}") from error
+
+    def _list_losses(self, file: ArchiveFile) -> list[LogGap]:
+        with closing(Hdf5Reader(self._repository.get_path(file.name))) as reader:
+            return [
+                LogGap(slot, stream, gap)
+                for slot, stream, _, _ in iterate_log_ranges(file.stream, file.ranges)
+                for gap in reader.list_gaps(slot, stream)
+                if gap.reason.is_loss
+            ]

@@ -1,0 +1,218 @@
+"""Recovers from the archivers what an older store has forgotten about trimmed ticks: their releases and their losses.
+
+Invariant: a trimmed tick that ARCHIVE_REBUILD does not leave unexamined is in a catalogued file, in ARCHIVE_LOSSES, or
+was released. The losses that its file lists are in the loss index.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.archive_planning import collect_log_ranges
+from runctl.controller.run.archive.archivers import ArchiverPool
+from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.copies import CopyReconciler
+from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
+from runctl.controller.run.archive.release_logs import ReleaseLogs
+from runctl.controller.servers.membership import Membership
+from runctl.controller.span_history import KEYS_PER_TRANSACTION
+from runctl.controller.term_store import TermStore
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
+from runctl.model.archive import (
+    ArchiveFile,
+    ArchiveLoss,
+    ArchiveRebuild,
+    FileState,
+    build_archive_rebuild,
+    build_file_ranges,
+    iterate_log_ranges,
+)
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.gaps import GapReason, LogGap
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import MIN_TICK, TickRange, clip_ranges, subtract_ranges
+from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
+from runctl.protocol.archive import StreamRanges
+from runctl.protocol.archive_history import ReadFileLosses
+from runctl.runs.restoration import plan_missing_losses
+from runctl.runs.tables import REBUILD
+from runctl.transport.errors import TransportError, UnreachableError
+
+
+@dataclass(eq=False)
+class ArchiveRecovery:
+    """Call `run` in a task."""
+
+    _store: TermStore
+    _membership: Membership
+    _catalogue: Catalogue
+    _pool: ArchiverPool
+    _copies: CopyReconciler
+    _losses: ArchiveLossRecorder
+
+    def __post_init__(self) -> None:
+        self._view = self._store.mirror.get_view(ARCHIVE_REBUILD)
+        self._releases = ReleaseLogs(self._pool)
+        self._losses_by_file: dict[str, list[LogGap]] = {}
+        # The files whose ticks have been removed from the losses without a file.
+        self._subtracted_names: set[str] = set()
+        self._has_catalogued_files = False
+
+    @property
+    def is_catalogue_complete(self) -> bool:
+        return self._has_catalogued_files or self._view.get() is None
+
+    def get_rebuild_revision(self) -> int:
+        return self._view.get_revision() if self.is_catalogue_complete else ABSENT_REVISION
+
+    def list_released_ranges(self) -> list[StreamRanges]:
+        return [] if self._view.get() is None else self._releases.list_ranges()
+
+    async def reconcile_catalogue(self) -> None:
+        """Reconcile the files with their copies, releases and losses. Call it with the catalogue's lock."""
+        member_count = len(self._pool.list_members())
+        current = [view for view in self._pool.views.values() if view.is_current]
+        read_count = sum(map(self._releases.has_read_log, current))
+        if self._needs_releases():
+            await self._repeat_releases()
+        await self._copies.reconcile_copies()
+        # A trimmed file had copies on `replica_count` archivers, so fewer silent ones do not hide it.
+        silent_limit = max(1, min(member_count, self._membership.spec.replica_count))
+        self._has_catalogued_files |= member_count - read_count < silent_limit
+        if self._view.get() is None or read_count == len(current):
+            await self._losses.reconcile_losses()
+        await self._update_unlisted_losses(have_all_answered=read_count >= member_count)
+
+    async def run(self) -> None:
+        while True:
+            if self._needs_releases():
+                await self._releases.read_logs()
+            if (rebuild := self._view.get()) is not None and self._has_catalogued_files:
+                with contextlib.suppress(StoreUnavailableError, TransportError):
+                    await self._examine_trimmed_ticks(rebuild)
+            await asyncio.sleep(SCAN_INTERVAL_S)
+
+    def _needs_releases(self) -> bool:
+        """An archiver that returns can show that a lost file, or ticks without a file, were released."""
+        return self._view.get() is not None or bool(self._losses.get_losses())
+
+    async def _repeat_releases(self) -> None:
+        files = [file for name in sorted(self._catalogue.unsettled_names) if (file := self._catalogue.files.get(name))]
+        self._releases.add_files(file for file in files if file.state is FileState.RELEASED)
+        # A copy that exists is kept, because an operator may have put it back since.
+        released = [
+            file
+            for file in files
+            if file.state is FileState.STORED
+            and file.name in self._releases.files
+            and self._releases.files[file.name].sha256 == file.sha256
+            and not any(file.name in view.copies for view in self._pool.views.values())
+        ]
+        await self._commit_releases(released)
+
+    async def _commit_releases(self, files: list[ArchiveFile]) -> None:
+        for index in range(0, len(files), KEYS_PER_TRANSACTION):
+            batch, losses = files[index : index + KEYS_PER_TRANSACTION], self._losses.get_losses()
+            # In the opposite order, the release would make a `pending` loss final.
+            await self._commit_losses({file.name: None for file in batch if file.name in losses})
+            await self._catalogue.commit_files({file.name: replace(file, state=FileState.RELEASED) for file in batch})
+
+    async def _examine_trimmed_ticks(self, rebuild: ArchiveRebuild) -> None:
+        revision, trimmed_ticks = self._view.get_revision(), dict(self._copies.trimmed_ticks)
+        has_all_trims = self._store.mirror.get_view(REBUILD).get() is None
+        if unexamined := rebuild.list_unexamined_ranges(trimmed_ticks):
+            await self._restore_file_losses({(part.slot, part.stream): [part[2:]] for part in unexamined})
+            async with self._catalogue.lock:
+                await self._record_unlisted_ticks(unexamined)
+        key = ARCHIVE_REBUILD.prefix
+        if has_all_trims:
+            async with self._catalogue.lock:
+                await self._catalogue_untrimmed_releases()
+            await self._store.commit(Transaction({key: revision}, deletes=[key]))
+        elif unexamined:
+            value = ARCHIVE_REBUILD.encode(build_archive_rebuild(trimmed_ticks))
+            await self._store.commit(Transaction({key: revision}, {key: value}))
+        self._losses_by_file.clear()
+
+    async def _restore_file_losses(self, ranges_by_log: Mapping[LogId, list[TickRange]]) -> None:
+        for file in list(self._catalogue.files.values()):
+            overlaps = (
+                clip_ranges(ranges_by_log.get((slot, stream), ()), start_tick, end_tick)
+                for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges)
+            )
+            if file.state is FileState.STORED and file.name not in self._losses_by_file and any(overlaps):
+                self._losses_by_file[file.name] = await self._read_file_losses(file)
+            await asyncio.sleep(0)
+        losses = [loss for losses in self._losses_by_file.values() for loss in losses]
+        puts = sorted((await plan_missing_losses(self._store.etcd, losses)).items())
+        for index in range(0, len(puts), KEYS_PER_TRANSACTION):
+            batch = dict(puts[index : index + KEYS_PER_TRANSACTION])
+            result = await self._store.commit(Transaction(dict.fromkeys(batch, ABSENT_REVISION), batch))
+            if result.outcome is not Outcome.APPLIED:
+                raise StoreUnavailableError(f"the commit of archived losses has outcome={result.outcome.name}")
+
+    async def _read_file_losses(self, file: ArchiveFile) -> list[LogGap]:
+        request = ReadFileLosses(file.name)
+        for view in sorted(self._pool.list_holders(file), key=lambda view: (not view.is_current, view.is_slow)):
+            with contextlib.suppress(TransportError):
+                return (await self._membership.call_member(view.member.node.name, request, DISK_CALL_TIMEOUT_S)).losses
+        if file.name in self._losses.get_losses():
+            return []
+        raise UnreachableError(f"no archiver has returned the losses of {file.name}")
+
+    async def _record_unlisted_ticks(self, ranges: list[LogRange]) -> None:
+        losses = [StreamRanges(loss.stream, loss.ranges) for loss in self._losses.get_losses().values()]
+        unlisted: defaultdict[Stream, list[LogRange]] = defaultdict(list)
+        for part in _subtract_files(ranges, [*self._list_archived_files(), *losses]):
+            unlisted[part.stream].append(part)
+        for stream, parts in unlisted.items():
+            name = f"{UNLISTED_PREFIX}{stream}-{parts[0].slot}-{parts[0].start_tick}"
+            await self._commit_losses({name: ArchiveLoss(stream, build_file_ranges(parts), GapReason.PENDING)})
+
+    async def _update_unlisted_losses(self, have_all_answered: bool) -> None:
+        losses = {name: loss for name, loss in self._losses.get_losses().items() if name.startswith(UNLISTED_PREFIX)}
+        if not losses:
+            return
+        files = [file for file in self._list_archived_files() if file.name not in self._subtracted_names]
+        for name, loss in losses.items():
+            ranges = loss.ranges
+            if files:
+                ranges = build_file_ranges(_subtract_files(iterate_log_ranges(loss.stream, ranges), files))
+            updated = ArchiveLoss(loss.stream, ranges, GapReason.STORAGE_LOST if have_all_answered else loss.reason)
+            if updated != loss:
+                await self._commit_losses({name: updated if ranges else None})
+        self._subtracted_names.update(file.name for file in files)
+
+    def _list_archived_files(self) -> list[ArchiveFile]:
+        catalogued = [file for file in self._catalogue.files.values() if file.state is not FileState.WITHDRAWN]
+        return [*catalogued, *self._releases.files.values()]
+
+    async def _catalogue_untrimmed_releases(self) -> None:
+        """Without an entry, the untrimmed ticks of a released file would be archived again."""
+        untrimmed, trimmed_ticks = [], self._copies.trimmed_ticks
+        for file in list(self._releases.files.values()):
+            if file.name not in self._catalogue.files and any(
+                end_tick > trimmed_ticks.get((slot, stream), MIN_TICK)
+                for slot, stream, _, end_tick in iterate_log_ranges(file.stream, file.ranges)
+            ):
+                untrimmed.append(file)
+            await asyncio.sleep(0)
+        await self._commit_releases(untrimmed)
+
+    async def _commit_losses(self, changes: dict[str, ArchiveLoss | None]) -> None:
+        if changes and not await self._losses.commit_losses(changes):
+            raise StoreUnavailableError("etcd did not confirm a change of the archive's losses")
+
+
+def _subtract_files(ranges: Iterable[LogRange], files: Iterable[ArchiveFile | StreamRanges]) -> list[LogRange]:
+    covered = collect_log_ranges(files)
+    return [
+        LogRange(slot, stream, *ticks)
+        for slot, stream, start_tick, end_tick in ranges
+        for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ()))
+    ]

@@ -1,0 +1,68 @@
+"""The files that were released, according to the archivers. etcd keeps no record of such a file."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
+from runctl.model.archive import ArchiveFile, FileRange
+from runctl.model.identifiers import Stream
+from runctl.model.slot_ranges import SlotRanges
+from runctl.model.ticks import TickRange, merge_ranges
+from runctl.model.timing import DISK_CALL_TIMEOUT_S
+from runctl.protocol.archive import StreamRanges
+from runctl.protocol.archive_history import ReadReleaseLog
+from runctl.transport.connection import Connection
+from runctl.transport.errors import TransportError
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class ReleaseLogs:
+    _pool: ArchiverPool
+
+    def __post_init__(self) -> None:
+        self.files: dict[str, ArchiveFile] = {}
+        self._ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
+        # By archiver, the connection over which its log was read. One that reconnects may have another disk.
+        self._read_connections: dict[str, Connection] = {}
+
+    def has_read_log(self, view: ArchiverView) -> bool:
+        connection = self._read_connections.get(view.member.node.name)
+        return connection is not None and connection is view.member.connection
+
+    def add_files(self, files: Iterable[ArchiveFile]) -> None:
+        for file in files:
+            if file.name not in self.files:
+                self.files[file.name] = file
+                for part in file.ranges:
+                    self._ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
+
+    def list_ranges(self) -> list[StreamRanges]:
+        """Consecutive files are joined, so the result does not grow with the cluster's age."""
+        self._ranges.update({key: merge_ranges(ranges) for key, ranges in self._ranges.items()})
+        return [
+            StreamRanges(stream, (FileRange(*ticks, slot_ranges),))
+            for (stream, slot_ranges), ranges in self._ranges.items()
+            for ticks in ranges
+        ]
+
+    async def read_logs(self) -> None:
+        views = [view for view in self._pool.views.values() if view.is_current and not self.has_read_log(view)]
+        await asyncio.gather(*map(self._read_log, views))
+
+    async def _read_log(self, view: ArchiverView) -> None:
+        if (connection := view.member.connection) is None:
+            return
+        index = 0
+        try:
+            while files := (await connection.call(ReadReleaseLog(index), DISK_CALL_TIMEOUT_S)).files:
+                self.add_files(files)
+                index += len(files)
+        except TransportError as error:
+            logger.info("cannot read the release log of %s: %s", view.member.node.name, error)
+        else:
+            self._read_connections[view.member.node.name] = connection

@@ -1,0 +1,23 @@
+"""Requests with which the run controller reads from an archiver what an older store has forgotten."""
+
+from runctl.model.archive import ArchiveFile
+from runctl.model.gaps import LogGap
+from runctl.protocol.base import Message, Request
+
+
+class ReleaseLogPage(Message):
+    files: list[ArchiveFile]
+
+
+class ReadReleaseLog(Request[ReleaseLogPage]):
+    """The pages must be read in order from 0. The last one is empty."""
+
+    start_index: int
+
+
+class FileLosses(Message):
+    losses: list[LogGap]
+
+
+class ReadFileLosses(Request[FileLosses]):
+    name: str
