@@ -4,13 +4,13 @@ Leases, extents, trims and the catalogue are left out, because the controller re
 locks, alarms and directives, which describe a past moment. Of the catalogue, only the off-site marks are restored.
 """
 
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from runctl.etcd.archive_tables import CATALOGUE, RESTORED_OFFSITE_COPIES
-from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, SPEC, Table, parse_log_key
+from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
 from runctl.etcd.shift_tables import (
     ALARM_HISTORY,
     COMMAND_INDEX,
@@ -18,21 +18,33 @@ from runctl.etcd.shift_tables import (
     CONFIG_FILES,
     CONFIGS,
     LOGBOOK,
+    REMOVED_RUN_TAGS,
     RUN_TAGS,
     SAMPLES,
     TOKENS,
 )
-from runctl.etcd.store import ABSENT_REVISION, Store, Transaction
-from runctl.model.control import ControlRecord
+from runctl.etcd.store import ABSENT_REVISION, LIST_TIMEOUT_S, Entry, Store, Transaction
+from runctl.model.archive import iterate_log_ranges
+from runctl.model.blocks import LogId, LogRange
+from runctl.model.control import CaptureRecord, ControlRecord, RunRecord
 from runctl.model.gaps import LogGap
-from runctl.model.ticks import Tick
+from runctl.model.run_state_cache import MAX_RECORD_COUNT
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
+from runctl.runs.coverage import iterate_logs
 from runctl.runs.live_time_records import LIVE_TIME
-from runctl.runs.restoration import SKIPPED_NUMBER_COUNT, build_registry_version_put, plan_missing_losses, settle_record
-from runctl.runs.tables import ALERTS, CONTROL, DUMPS, RUNS
+from runctl.runs.restoration import (
+    SKIPPED_NUMBER_COUNT,
+    build_registry_version_put,
+    completes_record,
+    plan_missing_losses,
+    settle_record,
+)
+from runctl.runs.tables import ALERTS, CONTROL, DUMPS, REBUILD, RUNS
 
 RESTORED_TABLES: tuple[Table[Any], ...] = (
     *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS, RESTORED_OFFSITE_COPIES),
-    *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES, RUN_TAGS, LIVE_TIME),
+    *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES, LIVE_TIME),
+    *(RUN_TAGS, REMOVED_RUN_TAGS),
 )
 
 
@@ -56,31 +68,94 @@ def decode_restored_values(values: Mapping[str, str]) -> dict[str, tuple[Table[A
     return records
 
 
-async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any]], backup_tick: Tick) -> Transaction:
-    stored = {entry.key: entry for entry in (await store.get_keys([SPEC.prefix, *records])).entries}
+class RestorePlan(NamedTuple):
+    transaction: Transaction
+    restored_key_count: int
+
+
+async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any]], backup_tick: Tick) -> RestorePlan:
+    keys = [SPEC.prefix, CONTROL.prefix, REBUILD.prefix, *records]
+    stored = {entry.key: entry for entry in (await store.get_keys(keys)).entries}
     stored_spec = stored[SPEC.prefix].value
     spec = SPEC.decode(stored_spec) if stored_spec else records.get(SPEC.prefix, (SPEC, None))[1]
+    opposite_tags = await _read_opposite_tags(store, records)
+    entries, _ = await store.get_range(TRIMS.prefix, TRIMS.prefix_end, timeout_s=LIST_TIMEOUT_S)
+    trimmed_ticks = {parse_log_key(TRIMS, key): TRIMS.decode(value) for key, value, _ in entries if value}
     losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, (table, gap) in records.items() if table is LOSSES]
     puts = await plan_missing_losses(store, losses)
+    restored_records: list[CaptureRecord] = []
+
+    def is_outdated(key: str, table: Table[Any], record: Any) -> bool:
+        """Return whether the store's lack of `key` is its newer state."""
+        if table is ARCHIVE_LOSSES:
+            # The store accounts for every trimmed tick: it has cleared this loss, or its recovery finds it again.
+            return _are_trimmed(iterate_log_ranges(record.stream, record.ranges), trimmed_ticks)
+        if table in (CONFIGS, CONFIG_FILES):
+            # The newest stored configuration counts as the applied one.
+            return key > table.build_key(spec.generation if spec else 0)
+        return key in opposite_tags and opposite_tags[key].value is not None
+
     for key, (table, record) in records.items():
         current = None if (value := stored[key].value) is None else table.decode(value)
         if table is CONTROL:
             record = _merge_control(record, current)
         elif table is TOKENS:
             record = record | (current or {}) | {digest: token for digest, token in record.items() if token.revoked_by}
-        elif table is LOSSES or current is not None:
-            continue
         elif table in (RUNS, DUMPS):
             record = settle_record(record, backup_tick)
-        # The newest stored configuration counts as the applied one.
-        elif table in (CONFIGS, CONFIG_FILES) and key > table.build_key(spec.generation if spec else 0):
+            if current is not None and not completes_record(record, current):
+                continue
+            restored_records.append(record)
+        elif table is LOSSES or current is not None or is_outdated(key, table, record):
             continue
         if record != current:
             puts[key] = table.encode(record)
-    compares = {key: stored[key].revision if key in stored else ABSENT_REVISION for key in puts}
-    if any(key.startswith((RUNS.prefix, DUMPS.prefix)) for key in puts):
+    key_count = len(puts)
+    if restored_records:
+        control = CONTROL.decode(puts.get(CONTROL.prefix) or stored[CONTROL.prefix].value or b"{}")
+        puts |= _plan_recovery(restored_records, control, trimmed_ticks, stored[REBUILD.prefix])
+    compares = {
+        key: stored[key].revision if key in stored else ABSENT_REVISION for key in puts.keys() - {RECOVERY.prefix}
+    }
+    compares |= {entry.key: entry.revision for key, entry in opposite_tags.items() if key in puts}
+    if restored_records:
         puts |= build_registry_version_put()
-    return Transaction(compares, puts)
+    return RestorePlan(Transaction(compares, puts), key_count)
+
+
+async def _read_opposite_tags(store: Store, records: Mapping[str, tuple[Table[Any], Any]]) -> dict[str, Entry]:
+    """Return the entry of the removal of each tag in `records`, and that of the tag of each removal."""
+    opposite_tables: dict[Table[Any], Table[Any]] = {RUN_TAGS: REMOVED_RUN_TAGS, REMOVED_RUN_TAGS: RUN_TAGS}
+    keys = {
+        key: opposite_tables[table].build_key(*table.split_key(key))
+        for key, (table, _) in records.items()
+        if table in opposite_tables
+    }
+    return dict(zip(keys, (await store.get_keys(list(keys.values()))).entries, strict=True))
+
+
+def _are_trimmed(ranges: Iterable[LogRange], trimmed_ticks: Mapping[LogId, Tick]) -> bool:
+    return all(end_tick <= trimmed_ticks.get((slot, stream), MIN_TICK) for slot, stream, _, end_tick in ranges)
+
+
+def _plan_recovery(
+    records: list[CaptureRecord], control: ControlRecord, trimmed_ticks: Mapping[LogId, Tick], rebuild: Entry
+) -> dict[str, bytes]:
+    """Request a recovery if the logs were decided without `records`, as on a new installation."""
+
+    def is_unaccounted(record: CaptureRecord) -> bool:
+        last_number = control.last_run_number if isinstance(record, RunRecord) else control.last_dump_number
+        ranges = (
+            LogRange(slot, stream, *ticks) for slot, stream, log in iterate_logs(record) for ticks in log.requested
+        )
+        return record.number > last_number - MAX_RECORD_COUNT and not _are_trimmed(ranges, trimmed_ticks)
+
+    oldest = next(filter(is_unaccounted, sorted(records, key=lambda record: record.start_tick)), None)
+    if oldest is None:
+        return {}
+    rebuild_tick = min(oldest.start_tick, REBUILD.decode(rebuild.value) if rebuild.value else MAX_TICK)
+    evidence = "it lacked runs or dumps of a backup"
+    return {RECOVERY.prefix: RECOVERY.encode(evidence), REBUILD.prefix: REBUILD.encode(rebuild_tick)}
 
 
 def _merge_control(backup: ControlRecord, current: ControlRecord | None) -> ControlRecord:

@@ -25,7 +25,6 @@ from runctl.runs.tables import CONTROL
 logger = logging.getLogger(__name__)
 
 STATE_FILE = "witness.json"
-MAX_RECORD_COUNT = 500
 # This keeps the encoding of the file to a few milliseconds.
 MAX_LOSS_COUNT = 10_000
 SAVE_INTERVAL_S = 0.2

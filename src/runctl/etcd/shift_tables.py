@@ -76,6 +76,8 @@ LOCKS = Table(STATE_PREFIX + "locks/", LockRecord)
 LOGBOOK = Table(HISTORY_PREFIX + "logbook/", LogbookRecord)
 # Keyed by run number.
 RUN_TAGS = Table(HISTORY_PREFIX + "run-tags/", RunTagRecord)
+# Keyed by run number: who removed the tag. Without it, a restore could not tell a removed tag from a lost one.
+REMOVED_RUN_TAGS = Table(HISTORY_PREFIX + "removed-run-tags/", str)
 # Both are keyed by generation. A file is UTF-8 text, compressed with zlib.
 CONFIGS = Table(HISTORY_PREFIX + "configs/", ConfigRecord)
 CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)

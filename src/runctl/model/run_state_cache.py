@@ -12,6 +12,8 @@ from runctl.model.ticks import MAX_TICK
 RecordT = TypeVar("RecordT", RunRecord, DumpRecord)
 
 MAX_REMEMBERED_COUNT = 100
+# A run controller remembers this many runs and this many dumps, and a recovery rebuilds their logs.
+MAX_RECORD_COUNT = 500
 
 
 class RunStateCache(Struct, frozen=True):

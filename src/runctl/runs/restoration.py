@@ -56,6 +56,17 @@ def settle_record(record: RecordT, end_tick: Tick) -> RecordT:
     return replace(record, state=RunState.STOPPED, pauses=pauses, deferred_action=None, is_saved=True, is_settled=True)
 
 
+def completes_record(record: RecordT, stored: RecordT) -> bool:
+    """Return whether `stored` was settled from an earlier form of `record`, because its end was not known."""
+    if not stored.is_settled:
+        return False
+    if isinstance(stored, DumpRecord):
+        is_wider = record.start_tick <= stored.start_tick and record.stop_tick >= stored.stop_tick
+        return is_wider and record.alert_count > stored.alert_count
+    is_later = record.end_reason != LOST_END_REASON or record.stop_tick > stored.stop_tick
+    return stored.end_reason == LOST_END_REASON and record.start_tick == stored.start_tick and is_later
+
+
 async def plan_missing_losses(store: Store, losses: Sequence[LogGap]) -> dict[str, bytes]:
     """Return the puts for the ticks of `losses` that the loss index does not cover."""
     if not losses:

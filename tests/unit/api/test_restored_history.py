@@ -1,13 +1,20 @@
-"""Every reader of the run registry sees the records that a restore adds below the highest number."""
+"""What a restore adds to the history of a working store, and what its readers then see."""
 
+import pytest
+
+from runctl.api.errors import UnavailableError
 from runctl.controller.span_history import SpanHistory
-from runctl.etcd.keys import SHARED_KEYS
+from runctl.etcd.keys import ARCHIVE_LOSSES, SHARED_KEYS, TRIMS
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Transaction
+from runctl.model.archive import ArchiveLoss, FileRange
 from runctl.model.control import ControlRecord, RunRecord, RunSettings, RunState, SlotGroup
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import Stream
+from runctl.model.ticks import MAX_TICK
+from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.tables import CONTROL, RUNS
-from tests.unit.api.test_store_backup import put_values
+from tests.unit.api.test_store_backup import erase_store, put_values, read_table
 
 
 def build_run(number, **fields):
@@ -60,3 +67,44 @@ def test_controller_loads_the_spans_of_restored_runs(api, tmp_path):
     assert api.run_coroutine(list_span_numbers()) == [2]
     api.client.restore_store(tmp_path / "backup")
     assert api.run_coroutine(list_span_numbers()) == [1, 2]
+
+
+@pytest.mark.parametrize("names", [("older", "newer"), ("newer", "older")])
+def test_run_gets_its_true_end_from_backups_in_either_order(api, tmp_path, names):
+    put_runs(api, build_run(1, state=RunState.RUNNING, stop_tick=MAX_TICK, is_saved=False, is_settled=False))
+    api.client.back_up_store(tmp_path / "older")
+    put_runs(api, build_run(1))
+    api.client.back_up_store(tmp_path / "newer")
+    erase_store(api)
+    for name in names:
+        api.client.restore_store(tmp_path / name)
+    assert read_table(api, RUNS) == [build_run(1)]
+
+
+def test_restore_does_not_revive_a_removed_tag(api, tmp_path):
+    put_runs(api, build_run(1))
+    api.client.tag_run(1, "bad", "noise")
+    api.client.back_up_store(tmp_path / "backup")
+    api.client.tag_run(1, "none", "mistake")
+    api.client.restore_store(tmp_path / "backup")
+    assert api.client.get_run(1).tag is None
+
+
+@pytest.mark.parametrize(("trimmed_tick", "expected_count"), [(100, 0), (0, 1)])
+def test_restore_adds_an_archive_loss_only_if_the_store_has_no_account_of_it(
+    api, tmp_path, trimmed_tick, expected_count
+):
+    loss = ArchiveLoss(Stream.RAW, (FileRange(0, 100, ((0, 0),)),), GapReason.STORAGE_LOST)
+    put_values(api, {ARCHIVE_LOSSES.build_key("file.hdf5"): ARCHIVE_LOSSES.encode(loss)})
+    api.client.back_up_store(tmp_path / "backup")
+    trims = {TRIMS.build_key(0, Stream.RAW): TRIMS.encode(trimmed_tick)}
+    api.run_coroutine(api.store.commit(Transaction({}, trims, [ARCHIVE_LOSSES.build_key("file.hdf5")])))
+    api.client.restore_store(tmp_path / "backup")
+    assert len(read_table(api, ARCHIVE_LOSSES)) == expected_count
+
+
+def test_run_that_an_older_store_lacks_is_not_called_unknown(api):
+    api.marks = HighWaterMarks(run_number=1)
+    erase_store(api)
+    with pytest.raises(UnavailableError, match="older than the cluster"):
+        api.create_client(failover_timeout_s=0).get_run(1)

@@ -35,7 +35,7 @@ from runctl.api_server.run_views import (
     omit_max_tick,
 )
 from runctl.api_server.search import RecordQuery
-from runctl.etcd.shift_tables import RUN_TAGS, RunTagRecord
+from runctl.etcd.shift_tables import REMOVED_RUN_TAGS, RUN_TAGS, RunTagRecord
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import LogGap, clip_gaps
 from runctl.model.identifiers import SlotId
@@ -105,14 +105,16 @@ async def tag_run(context: Context, principal: Operator, request: TagRunRequest)
     async def decide_tag() -> Decision[RunInfo]:
         run = await read_numbered_record(context, RUNS, request.run_number)
         info = build_run_info(context.spec, run, (await read_snapshot(context, [run])).iterate_missing(run))
-        key = RUN_TAGS.build_key(run.number)
+        key, removal_key = RUN_TAGS.build_key(run.number), REMOVED_RUN_TAGS.build_key(run.number)
         if request.tag == "none":
             message = f"removed the tag of run {run.number}: {request.reason}"
-            return Decision(info, message, deletes=[key], event_run_number=run.number)
+            puts = {removal_key: REMOVED_RUN_TAGS.encode(principal.name)}
+            return Decision(info, message, puts=puts, deletes=[key], event_run_number=run.number)
         record = RunTagRecord(request.tag, request.reason, principal.name)
         message = f"tagged run {run.number} as {request.tag}: {request.reason}"
         puts = {key: RUN_TAGS.encode(record)}
-        return Decision(add_tag(info, {run.number: record}), message, puts=puts, event_run_number=run.number)
+        info = add_tag(info, {run.number: record})
+        return Decision(info, message, puts=puts, deletes=[removal_key], event_run_number=run.number)
 
     return await commit_command(context, principal, "run_tagged", request, RunInfo, decide_tag)
 

@@ -94,13 +94,13 @@ async def restore_keys(context: Context, principal: ConfirmedExpert, request: Re
     for _ in range(MAX_ATTEMPT_COUNT):
         # Before the recovery, an open run is absent from the store, and would be added as one that has ended.
         await guard.verify_store()
-        transaction = await plan_restore(context.store, records, request.tick)
-        result = RestoreResult(restored_key_count=len(transaction.puts))
+        transaction, key_count = await plan_restore(context.store, records, request.tick)
+        result = RestoreResult(restored_key_count=key_count)
         if request.dry_run or not transaction.puts:
             return result
         if (await guard.commit_verified(transaction)).outcome is Outcome.APPLIED:
             await context.record_event(
-                principal.name, "store_restored", f"restored {format_count(len(transaction.puts), 'key')} from a backup"
+                principal.name, "store_restored", f"restored {format_count(key_count, 'key')} from a backup"
             )
             return result
     raise OutcomeUnknownError(f"etcd did not confirm the restored keys in {MAX_ATTEMPT_COUNT} attempts")

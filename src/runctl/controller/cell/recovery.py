@@ -17,7 +17,6 @@ from msgspec.structs import replace
 from runctl.controller.cell.slots.log_facts import is_rebuilding
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.witness import CellWitness
-from runctl.controller.rollback_detector import MAX_RECORD_COUNT
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import CELL_RECOVERIES, LOSSES, RECOVERY, Table, parse_log_key
@@ -35,7 +34,7 @@ from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import CellId, Epoch, NodeKind, SlotId, Stream
 from runctl.model.leases import LogState, build_recovered_record
-from runctl.model.run_state_cache import RecordT
+from runctl.model.run_state_cache import MAX_RECORD_COUNT, RecordT
 from runctl.model.schedule import Exclusion, Schedule
 from runctl.model.spec import ClusterSpec, SlotSpec
 from runctl.model.ticks import MAX_TICK

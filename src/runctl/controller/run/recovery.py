@@ -33,7 +33,13 @@ from runctl.model.run_state_cache import RecordT, merge_records
 from runctl.model.spec import ClusterSpec, select_spread_nodes
 from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
 from runctl.runs.change import ControlChange
-from runctl.runs.restoration import build_registry_version_put, compute_rebuild_tick, settle_record, skip_used_numbers
+from runctl.runs.restoration import (
+    build_registry_version_put,
+    completes_record,
+    compute_rebuild_tick,
+    settle_record,
+    skip_used_numbers,
+)
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
@@ -190,8 +196,9 @@ class RunStateRecovery:
         }
         # A run whose stop nobody remembers must not claim ticks that may never have been captured.
         end_tick = self._store.control.last_tick
+        settled = {key: settle_record(record, end_tick) for key, record in ended.items()}
         return {
-            key: table.encode(settle_record(ended[key], end_tick))
+            key: table.encode(settled[key])
             for key, value, _ in (await self._store.etcd.get_keys(list(ended), LIST_TIMEOUT_S)).entries
-            if value is None or not table.decode(value).is_settled
+            if value is None or not (stored := table.decode(value)).is_settled or completes_record(settled[key], stored)
         }

@@ -5,12 +5,12 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from runctl.controller.rollback_detector import MAX_RECORD_COUNT, ObservedState, RollbackDetector
+from runctl.controller.rollback_detector import ObservedState, RollbackDetector
 from runctl.etcd.keys import Table
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
-from runctl.model.run_state_cache import RecordT, RunStateCache, merge_records
+from runctl.model.run_state_cache import MAX_RECORD_COUNT, RecordT, RunStateCache, merge_records
 from runctl.node.signals import Signal
 from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.tables import CONTROL, DUMPS, RUNS

@@ -1,0 +1,110 @@
+"""A store that has forgotten archived data learns its files, releases and losses from the archivers."""
+
+import contextlib
+
+import pytest
+
+from runctl.api.errors import ApiError
+from runctl.api.schemas.data import DataSelection
+from runctl.model.identifiers import NodeKind
+from tests.cluster.store.test_older_store import read_epochs, repeat_until_accepted
+from tests.support.archive import list_surface_paths, wait_until_archived
+from tests.support.cli import run_cli
+from tests.support.progress import wait_for_capture
+from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.waiting import wait_until
+
+
+def list_targets(cluster, *kinds):
+    return [f"process/{node.name}" for kind in kinds for node in cluster.spec.list_nodes(kind)]
+
+
+def take_run(cluster):
+    number = cluster.client.start_run().number
+    wait_for_capture(cluster)
+    cluster.client.stop_run()
+    return wait_for_run(cluster, number)
+
+
+def wait_until_trimmed(cluster, stop_tick, **selection):
+    wait_until_archived(cluster, stop_tick, **selection)
+    wait_until(lambda: not any(disk.backlog_bytes for disk in cluster.client.list_storage()), 60)
+
+
+def wait_for_new_epochs(cluster, old_epochs):
+    def has_new_epochs():
+        with contextlib.suppress(ApiError):
+            return all(epoch > old_epochs[slot] + 100 for slot, epoch in read_epochs(cluster).items())
+
+    wait_until(has_new_epochs, 60)
+
+
+def wait_for_archive_recovery(cluster):
+    """Health can be older than the recovery, so the pending ticks are checked too."""
+    cluster.wait_until_healthy()
+    client = cluster.client
+    wait_until(lambda: not any(record.pending_ticks for record in (*client.list_runs(), *client.list_dumps())), 60)
+
+
+@pytest.mark.parametrize("are_files_destroyed", [False, True])
+def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_destroyed):
+    client, etcd_targets = cluster.client, list_targets(cluster, NodeKind.ETCD)
+    wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
+    cluster.inject_fault("snapshot-disk", *etcd_targets)
+    run_cli(cluster, "release", "--run", 1, "--reason", "copied")
+    wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=2)
+    epochs = read_epochs(cluster)
+
+    cluster.inject_fault("power-loss", "site/surface")
+    cluster.inject_fault("rollback-disk", *etcd_targets)
+    wait_for_new_epochs(cluster, epochs)
+    verification = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=2)))
+    assert (verification.ok, verification.released_ticks) == (False, 0)
+    assert client.get_run(2).pending_ticks
+
+    for path in list_surface_paths(cluster) if are_files_destroyed else ():
+        path.unlink()
+    cluster.restore("site/surface")
+    wait_for_archive_recovery(cluster)
+    first, second = (client.verify_data(DataSelection(run=number)) for number in (1, 2))
+    assert first.released_ticks and not first.lost_ticks and not client.get_run(1).lost_ticks
+    assert not second.released_ticks
+    assert bool(second.lost_ticks) == bool(client.get_run(2).lost_ticks) == are_files_destroyed
+
+
+def test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses(start_cluster):
+    cluster = start_cluster(overrides={"dump.duration_s": 4, "dump.pretrigger_s": 1})
+    client = cluster.client
+    cluster.inject_fault("frontend-link-down", "module/m1")
+    client.send_alert()
+    cluster.restore("module/m1")
+    dump = wait_for_dump(cluster, 1)
+    assert dump.lost_ticks
+    wait_until_trimmed(cluster, dump.stop_tick, dump_number=1)
+    epochs, expected = read_epochs(cluster), client.verify_data(DataSelection(dump=1))
+
+    cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.STORAGE))
+    wait_for_new_epochs(cluster, epochs)
+    wait_for_archive_recovery(cluster)
+    assert client.get_dump(1).lost_ticks == dump.lost_ticks
+    actual = client.verify_data(DataSelection(dump=1))
+    assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
+
+
+def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(cluster, tmp_path):
+    client = cluster.client
+    wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
+    cluster.inject_fault("power-loss", "site/surface")
+    take_run(cluster)
+    client.back_up_store(tmp_path / "backup")
+
+    cluster.inject_fault("power-loss", "all")
+    cluster.inject_fault("wipe-disk", "site/underground")
+    for path in cluster.layout.directory.glob("servers/surface-*/agent.json.gz"):
+        path.unlink()
+    cluster.restore("all")
+    repeat_until_accepted(lambda: client.restore_store(tmp_path / "backup"))
+    wait_for_archive_recovery(cluster)
+    assert [bool(run.lost_ticks) for run in client.list_runs()] == [False, True]
+    verification = client.verify_data(DataSelection(run=1))
+    assert verification.ok and verification.fragment_count
