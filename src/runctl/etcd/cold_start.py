@@ -126,6 +126,15 @@ def find_preferred_member(own: MemberReport, others: Sequence[MemberReport]) -> 
     return None if preferred is own else preferred
 
 
+def list_unelectable_holders(reports: Sequence[MemberReport]) -> list[str]:
+    """Return the servers that have log entries, if no member can ever be elected: every voter's disk is lost."""
+    for report in reports:
+        is_empty = report.state is MemberState.WAITING and (not report.position.index or report.is_damaged)
+        if report.has_leader or not (report.is_unelectable or is_empty):
+            return []
+    return sorted(report.server for report in reports if report.is_unelectable and report.position.index)
+
+
 def _choose_cluster_id(reports: Sequence[MemberReport]) -> int | None:
     """Return the cluster that most disks belong to. A disk can be from before a loss of the whole store."""
     counts = Counter(report.cluster_id for report in reports if report.cluster_id)

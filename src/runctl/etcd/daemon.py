@@ -28,6 +28,7 @@ from runctl.etcd.cold_start import (
     decide_start,
     find_preferred_member,
     is_voting,
+    list_unelectable_holders,
 )
 from runctl.etcd.keys import SPEC
 from runctl.etcd.maintenance import Maintenance
@@ -46,7 +47,7 @@ from runctl.etcd.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd.process import EtcdProcess, EtcdSettings
 from runctl.etcd.rpc import EtcdMember, RangeResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
-from runctl.etcd.wal import read_cluster_id, read_log_position
+from runctl.etcd.wal import read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.spec import ServerSpec
 from runctl.node.context import NodeContext
@@ -70,6 +71,10 @@ DAMAGED_FAILURE_COUNT = 3
 SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5
 NOT_DECLARED_REASON = "the configuration does not give this server the etcd role"
+UNELECTABLE_REASON = (
+    "only a learner's disk is left, so no member can be elected; restore a voter's disk, or start an empty store "
+    "with `runctl store recover {}`"
+)
 STORE_ERRORS = (RpcError, StoreUnavailableError, UnsupportedFormatError)
 
 
@@ -155,6 +160,9 @@ class EtcdSupervisor:
         if self._report.state is MemberState.WAITING:
             logger.warning("an operator chose to start without the members on %s", request.servers)
             self._skipped_servers = request.servers
+        elif self._report.is_unelectable and self._server.name in request.servers:
+            logger.warning("an operator chose to give up the store, whose only log is a learner's")
+            self._report.abandoned_cluster_id = read_cluster_id(self._process.data_directory)
 
     def _adopt_members(self, spec_generation: int, servers: list[ServerSpec]) -> None:
         if spec_generation > self._report.spec_generation or not self._report.member_servers:
@@ -162,12 +170,20 @@ class EtcdSupervisor:
 
     def _inspect_disk(self) -> None:
         report = self._report
+        if self._is_abandoned():
+            self._discard_data()
+            self._failure_count = 0
+        report.is_unelectable = False
         report.state, report.nonce = MemberState.WAITING, secrets.token_hex(8)
         report.has_stalled_peer_connection = False
         report.cluster_id = read_cluster_id(self._process.data_directory)
         report.position = read_log_position(self._process.data_directory)
         report.is_verified &= self._process.is_data_directory_pinned() and report.position.index >= self._commit_index
         report.is_damaged = self._failure_count >= DAMAGED_FAILURE_COUNT
+
+    def _is_abandoned(self) -> bool:
+        cluster_id = self._report.abandoned_cluster_id
+        return cluster_id is not None and cluster_id == read_cluster_id(self._process.data_directory)
 
     async def _wait_with_reason(self, reason: str) -> None:
         if reason != self._report.reason:
@@ -186,6 +202,8 @@ class EtcdSupervisor:
         reports = await fetch_member_reports(self._peers, servers, sender=self._report)
         for report in reports:
             self._adopt_members(report.spec_generation, report.member_servers)
+            if report.abandoned_cluster_id and report.abandoned_cluster_id == self._report.cluster_id:
+                self._report.abandoned_cluster_id = report.abandoned_cluster_id
         return [report for report in reports if report.server in self._get_declared_peer_urls()]
 
     def _get_declared_peer_urls(self) -> dict[str, str]:
@@ -249,6 +267,11 @@ class EtcdSupervisor:
         peer_urls = self._get_declared_peer_urls()
         if self._server.name not in peer_urls:
             return await self._wait_with_reason(NOT_DECLARED_REASON)
+        if self._is_abandoned():
+            return self._inspect_disk()
+        abandoned_ids = {report.abandoned_cluster_id for report in (self._report, *others)} - {None}
+        if any(report.cluster_id in abandoned_ids for report in others):
+            return await self._wait_with_reason("waiting for the other members to discard the abandoned store")
         # A newly started member restarts the election's timeout. A report that is merely late does not.
         self._running_nonces |= {report.server: report.nonce for report in others if is_voting(report)}
         has_leader = any(report.has_leader for report in others)
@@ -321,6 +344,7 @@ class EtcdSupervisor:
                 asyncio.create_task(self._supervise_member()),
                 asyncio.create_task(self._monitor_disk()),
                 asyncio.create_task(self._wait_until_outdated()),
+                asyncio.create_task(self._wait_until_abandoned()),
             ]
             try:
                 done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -369,6 +393,35 @@ class EtcdSupervisor:
                     # A member without log entries restarts empty, and then has the IDs of the longer log.
                     self._report.is_deferred = self._report.position.index > 0
                     return
+
+    async def _wait_until_abandoned(self) -> None:
+        """Report if this member cannot be elected. A log that is still being replayed shows that only briefly."""
+        report, electable_time = self._report, self._loop.time()
+        while not self._is_abandoned():
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            if self._store.monitor.route or await self._may_be_elected():
+                electable_time = self._loop.time()
+                if report.is_unelectable:
+                    report.is_unelectable, report.reason = False, ""
+            elif self._loop.time() - electable_time > ELECTION_STALL_TIMEOUT_S:
+                if not report.is_unelectable:
+                    report.position = await asyncio.to_thread(read_log_position, self._process.data_directory)
+                report.is_unelectable = True
+                reports = [report, *await self._fetch_other_reports()]
+                holders = list_unelectable_holders(reports) if len(reports) == len(report.member_servers) else []
+                report.reason = UNELECTABLE_REASON.format(" ".join(holders)) if holders else ""
+
+    async def _may_be_elected(self) -> bool:
+        # A member that started without data lists itself as a voter, but does not campaign until it has a log.
+        has_started_empty = self._report.state is MemberState.STARTING and not self._report.position.index
+        if has_started_empty and not (await asyncio.to_thread(read_log_position, self._process.data_directory)).index:
+            return False
+        try:
+            members = await self._store.rpc.list_peer_members(get_peer_url(self._server), DEFAULT_TIMEOUT_S)
+        except RpcError:
+            return True
+        own_id = read_member_id(self._process.data_directory)
+        return any(member.id == own_id and not member.is_learner for member in members)
 
     async def _has_outdated_member_ids(self) -> bool:
         others = await self._fetch_other_reports()

@@ -25,13 +25,21 @@ METADATA_READ_BYTES = 4096
 
 def read_cluster_id(data_directory: Path) -> int | None:
     """Return None if there is no log, and 0 if it is unreadable."""
+    return _read_metadata_field(data_directory, 2)
+
+
+def read_member_id(data_directory: Path) -> int | None:
+    return _read_metadata_field(data_directory, 1)
+
+
+def _read_metadata_field(data_directory: Path, field_number: int) -> int | None:
     paths = _list_log_files(data_directory)
     if not paths:
         return None
     with suppress(OSError, LookupError), paths[-1].open("rb") as file:
         for record in _iterate_records(file.read(METADATA_READ_BYTES)):
             if record[:2] == METADATA_RECORD_PREFIX:
-                return _parse_payload_integers(record)[2]
+                return _parse_payload_integers(record)[field_number]
     return 0
 
 

@@ -43,6 +43,10 @@ class MemberReport(Message, kw_only=True):
     sees_membership_conflict: bool = False
     # This member starts after the others, because it does not fit the membership that a longer log holds.
     is_deferred: bool = False
+    # etcd runs without a leader, and its own log does not list it as a voter.
+    is_unelectable: bool = False
+    # An operator has given up this cluster, because none of its members can be elected. Its disks are discarded.
+    abandoned_cluster_id: int | None = None
     # If this member bootstrapped the cluster: the nonces of all the members that were empty then.
     bootstrap_nonces: list[str] = []
     # The newest list of members that the supervisor knows, and the generation of the spec that it is from.
@@ -63,6 +67,9 @@ class GetMemberReport(Request[MemberReport]):
 
 
 class SkipAbsentMembers(Request[Done]):
-    """An operator's decision that the present cold start goes on without the members on `servers`."""
+    """An operator's decision that the present cold start goes on without the members on `servers`.
+
+    An unelectable member that `servers` names abandons its cluster.
+    """
 
     servers: list[str]

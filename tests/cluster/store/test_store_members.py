@@ -466,3 +466,26 @@ def test_lagging_voter_with_outdated_member_ids_neither_blocks_wiped_voters_nor_
         etcd.start_members("s1", "s2", "s3", "s4")
         await etcd.wait_for_voters()
         assert await read_value(store, "/key") == b"only s5 keeps this"
+
+
+def test_operator_replaces_a_store_whose_only_disk_is_that_of_a_lagging_learner(etcd):
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        for index in range(6):
+            await put_value(store, f"/key{index}", secrets.token_bytes(300_000))
+        etcd.kill_members("s1")
+        etcd.start_members("s1")
+        await etcd.wait_for_voters()
+        etcd.kill_members(*etcd.servers)
+        truncate_after_first_append(etcd.get_data_directory("s1"))
+        old_cluster_id = read_cluster_id(etcd.get_data_directory("s1"))
+        etcd.wipe_disk("s2")
+        etcd.wipe_disk("s3")
+        etcd.start_members(*etcd.servers)
+        await etcd.wait_for_reports(["s1"], lambda report: "`runctl store recover s1`" in report.reason)
+        with closing(PeerPool(etcd.build_context().network)) as peers:
+            for server in etcd.spec.servers:
+                await peers.call(get_supervisor_address(server), SkipAbsentMembers(["s1"]), WAIT_TIMEOUT_S)
+        await etcd.wait_for_voters()
+        await put_value(store, "/key", b"in the new store")
+        assert read_cluster_id(etcd.get_data_directory("s1").with_suffix(".previous")) == old_cluster_id

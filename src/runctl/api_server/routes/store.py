@@ -13,6 +13,7 @@ from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.store_restore import decode_restored_values, plan_restore
 from runctl.etcd.addresses import get_supervisor_address, list_member_servers
 from runctl.etcd.backup import Backup, encode_backup
+from runctl.etcd.cold_start import list_unelectable_holders
 from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
@@ -53,7 +54,9 @@ async def recover_store(context: Context, principal: Expert, request: RecoverSto
         raise CommandRefusedError(
             f"only {len(reports)} of {len(servers)} etcd servers answer; start a majority, even with empty disks"
         )
-    if any(report.has_leader for report in reports) or all(
+    if not absent_servers and (holders := list_unelectable_holders(reports)):
+        absent_servers = holders
+    elif any(report.has_leader for report in reports) or all(
         report.state is not MemberState.WAITING for report in reports
     ):
         raise CommandRefusedError("no etcd member is waiting for an absent one; see `runctl store status`")
