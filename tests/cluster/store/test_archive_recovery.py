@@ -1,6 +1,7 @@
 """A store that has forgotten archived data learns its files, releases and losses from the archivers."""
 
 import contextlib
+import time
 
 import pytest
 
@@ -82,6 +83,8 @@ def test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses(start_cl
     assert dump.lost_ticks
     wait_until_trimmed(cluster, dump.stop_tick, dump_number=1)
     epochs, expected = read_epochs(cluster), client.verify_data(DataSelection(dump=1))
+    # New writers would capture again whatever is still in the ring.
+    time.sleep(cluster.spec.ring_depth_s)
 
     cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.STORAGE))
     wait_for_new_epochs(cluster, epochs)

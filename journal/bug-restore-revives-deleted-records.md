@@ -1,0 +1,15 @@
+# A restore revived a removed tag and a cleared loss
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A restore into a healthy cluster tagged a run `bad` again, and gave it 174 slot-seconds of `storage_lost`.
+
+**Cause.** Both tables express their newer state by a deletion, and the restore took an absent key for a lost one.
+
+**Fix.** Removing a tag writes a key in `removed-run-tags/`, and a restore adds a tag or a removal only if the store has neither.
+An archive loss is restored only if the store has not trimmed its ticks: otherwise the store has cleared it, or its recovery finds
+it again. A tag that an earlier release removed has no such key. Pruned history can return too, and is pruned again.
+
+**Test.** `test_restore_does_not_revive_a_removed_tag` and the next one in `tests/unit/api/test_restored_history.py`.
+
+**Cost.** One new etcd table.
