@@ -266,12 +266,23 @@ class Agent:
         initial_address = self._find_declared_address()
         while True:
             is_current = await self._fetch_spec()
-            if self._find_declared_address() != initial_address:
-                # The server has left, returned or moved, so every listener and registration must be made anew.
-                await self._supervisor.stop_processes()
-                self._exit_requested.set()
+            if (address := self._find_declared_address()) != initial_address:
+                await self._restart_at_address(address)
             self._declare_processes()
             await self._spec_changed.wait(None if is_current else RETRY_INTERVAL_S)
+
+    async def _restart_at_address(self, address: Address | None) -> None:
+        """The server has left, returned or moved, so every listener and registration must be made anew."""
+        if address is None:
+            await self._supervisor.stop_processes()
+        else:
+            # A replica may need minutes to exit, and the daemons must return within the ring's depth.
+            await self._supervisor.stop_daemons()
+            if address.host != self._context.node.server.host:
+                for process in self._supervisor.processes.values():
+                    if pid := process.get_status().pid:
+                        process.restart(pid)
+        self._exit_requested.set()
 
     async def _fetch_spec(self) -> bool:
         """Return False if the controller has a spec that could not be fetched."""

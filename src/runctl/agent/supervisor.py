@@ -39,12 +39,13 @@ class Supervisor:
         self._group = group
         self._declared = {status.identity.name: status.identity for status in adopted}
         self._run_states: dict[str, DesiredRunState] = {}
-        self._is_shutting_down = False
+        self._is_shutting_down = self._are_daemons_stopped = False
         self._process_ended = Broadcast()
         for status in adopted:
             self._start_process(status.identity, status)
 
     def declare_processes(self, identities: Iterable[ProcessIdentity]) -> None:
+        identities = [identity for identity in identities if identity.replica or not self._are_daemons_stopped]
         declared = {} if self._is_shutting_down else {identity.name: identity for identity in identities}
         for name in self._declared.keys() - declared.keys():
             self._run_states.pop(name, None)
@@ -63,6 +64,12 @@ class Supervisor:
 
     def is_working(self, name: str) -> bool:
         return name in self.processes and self.processes[name].is_working()
+
+    async def stop_daemons(self) -> None:
+        """The replicas keep running, for the next agent to adopt."""
+        self.declare_processes([identity for identity in self._declared.values() if identity.replica])
+        self._are_daemons_stopped = True
+        await self._process_ended.wait_until(lambda: all(item.identity.replica for item in self.processes.values()))
 
     async def stop_processes(self) -> None:
         self._is_shutting_down = True

@@ -1,0 +1,33 @@
+"""What an agent keeps when it restarts, or when its address changes."""
+
+import os
+import signal
+
+from runctl.sim.processes import is_process_alive
+from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replica, wait_for_replicas
+from tests.support.waiting import wait_until
+
+SERVER = "r4-s3"
+PLACEMENT = {"server": SERVER}
+
+
+def find_pid(cluster, name):
+    return next((process.pid for process in cluster.list_processes() if process.name == name), None)
+
+
+def apply_server_change(cluster, **changes):
+    config = cluster.read_config()
+    [server] = [item for rack in config["sites"][0]["racks"] for item in rack["servers"] if item["name"] == SERVER]
+    server.update(changes)
+    cluster.apply_config(config)
+
+
+def test_change_of_base_port_neither_waits_for_a_replica_nor_restarts_it(start_cluster):
+    process = build_shell_process("slow", "trap '' TERM; sleep 1000", placement=PLACEMENT, termination_timeout_s=80)
+    cluster = start_cluster("small", {"processes": [process]})
+    replica, readout_name = wait_for_replicas(cluster)["slow-0"], f"readout-{SERVER}-0"
+    old_pid = find_pid(cluster, readout_name)
+    apply_server_change(cluster, base_port=8400)
+    wait_until(lambda: find_pid(cluster, readout_name) not in (None, old_pid))
+    cluster.wait_until_healthy()
+    wait_for_replicas(cluster, pid=replica.pid)
