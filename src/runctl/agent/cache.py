@@ -35,6 +35,8 @@ class CacheRecord(msgspec.Struct, frozen=True, kw_only=True):
     packed_spec: bytes
     digest: str
     generation: int
+    # The last address on which this agent could listen.
+    working_address: Address | None = None
     marks: HighWaterMarks = HighWaterMarks()
     run_state_cache: RunStateCache = msgspec.field(default=RunStateCache(), name="run_memory")
 
@@ -81,6 +83,9 @@ class AgentCache:
 
     def set_generation(self, generation: int) -> None:
         self._update_record(generation=generation)
+
+    def set_working_address(self, address: Address) -> None:
+        self._update_record(working_address=address)
 
     def set_marks(self, marks: HighWaterMarks) -> None:
         self._update_record(marks=marks)

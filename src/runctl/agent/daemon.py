@@ -157,12 +157,13 @@ class Agent:
         return is_restart
 
     async def _check_startup(self, is_restart: bool) -> None:
-        """An agent that has processes to supervise must not give up because of one daemon's port."""
-        node = self._context.node
-        if conflicts := find_port_conflicts([node] if is_restart else self._cache.spec.list_daemons(node.server)):
+        """Only a new agent gives up because of a daemon's port. Any other must stay, to fetch a corrected spec."""
+        node, is_new = self._context.node, not is_restart and not self._cache.record.marks.term
+        if conflicts := find_port_conflicts(self._cache.spec.list_daemons(node.server) if is_new else [node]):
             raise StartupError(f"{'; '.join(conflicts)}; free the port, or change the server's host or base_port")
-        if not is_restart and not self._cache.record.marks.term:
+        if is_new:
             await check_cluster_identity(self._context)
+        self._cache.set_working_address(node.address)
 
     def _handle_signals(self) -> None:
         def request_shutdown() -> None:
@@ -259,15 +260,24 @@ class Agent:
         node = self._cache.spec.nodes_by_name.get(self._context.node.name)
         return node.address if node else None
 
+    def _is_at_previous_address(self) -> bool:
+        return self._find_declared_address() not in (None, self._context.node.address)
+
     def _declare_processes(self) -> None:
         self._supervisor.declare_processes(self._list_declared_daemons() + self._replicas)
 
     async def _follow_spec(self) -> None:
         initial_address = self._find_declared_address()
+        if self._is_at_previous_address():
+            logger.error("no daemon starts until this server can listen on %s, or `apply` corrects it", initial_address)
         while True:
             is_current = await self._fetch_spec()
             if (address := self._find_declared_address()) != initial_address:
                 await self._restart_at_address(address)
+            elif self._is_at_previous_address():
+                is_current = False
+                if not find_port_conflicts([self._cache.spec.nodes_by_name[self._context.node.name]]):
+                    await self._restart_at_address(address)
             self._declare_processes()
             await self._spec_changed.wait(None if is_current else RETRY_INTERVAL_S)
 
@@ -301,5 +311,5 @@ class Agent:
 
     def _list_declared_daemons(self) -> list[ProcessIdentity]:
         server = self._cache.spec.servers_by_name.get(self._settings.server_name)
-        nodes = self._cache.spec.list_daemons(server) if server else ()
+        nodes = self._cache.spec.list_daemons(server) if server and not self._is_at_previous_address() else ()
         return [build_daemon_identity(self._cache.spec, node) for node in nodes if node.kind is not NodeKind.AGENT]

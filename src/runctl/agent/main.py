@@ -8,6 +8,7 @@ from logging.handlers import RotatingFileHandler
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from runctl.agent.cache import AgentCache
 from runctl.agent.daemon import Agent
@@ -15,7 +16,7 @@ from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import build_socket_address
 from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
-from runctl.agent.startup import AGENT_LOCK_NAME, StartupError
+from runctl.agent.startup import AGENT_LOCK_NAME, StartupError, find_port_conflicts
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
 from runctl.node.directories import ROOT_DIRECTORY
@@ -65,6 +66,9 @@ def run_agent(
 async def _run_daemon(bootstrap_node: NodeSpec, settings: AgentSettings, fork_server: ForkServer) -> bool:
     cache = AgentCache(settings)
     node = cache.spec.nodes_by_name.get(bootstrap_node.name, bootstrap_node)
+    if (address := cache.record.working_address) and find_port_conflicts([node]):
+        # The declared address may be mistyped, and only a running agent can fetch its correction.
+        node = next(iterate_server_nodes(replace(node.server, host=address.host, base_port=address.port)))
     context = build_context(node, cache.spec, settings.server_directory, settings.credentials_directory)
     return await Agent(context, settings, cache, fork_server).run()
 

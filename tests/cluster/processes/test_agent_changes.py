@@ -1,5 +1,6 @@
 """What an agent keeps when it restarts, or when its address changes."""
 
+import json
 import os
 import signal
 
@@ -31,3 +32,14 @@ def test_change_of_base_port_neither_waits_for_a_replica_nor_restarts_it(start_c
     wait_until(lambda: find_pid(cluster, readout_name) not in (None, old_pid))
     cluster.wait_until_healthy()
     wait_for_replicas(cluster, pid=replica.pid)
+
+
+def test_rollback_brings_back_a_server_whose_host_was_mistyped(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    config, old_pid = cluster.read_config(), find_pid(cluster, f"agent-{SERVER}")
+    host = cluster.spec.servers_by_name[SERVER].host
+    cluster.client.apply_config(json.dumps(config).replace(f'"{host}"', f'"{host}0"'))
+    wait_until(lambda: not is_process_alive(old_pid))
+    cluster.apply_config(config)
+    wait_until(lambda: find_pid(cluster, f"readout-{SERVER}-0"))
+    cluster.wait_until_healthy()
