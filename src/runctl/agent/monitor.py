@@ -25,6 +25,7 @@ from runctl.agent.monitor_protocol import (
     Launch,
     MonitorStatus,
     SetDump,
+    SetReady,
     Terminate,
     encode_line,
     is_peer_trusted,
@@ -245,6 +246,8 @@ class Monitor:
                     self._status.desired = desired
                 case SetDump(dump):
                     self._status.dump = dump
+                case SetReady(is_ready):
+                    self._status.is_ready = is_ready
 
     def _send_status(self) -> None:
         self._status.run_state = self._driver.state if self._driver else None

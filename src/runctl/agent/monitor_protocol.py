@@ -75,6 +75,10 @@ class SetDump(Struct, tag=True):
     dump: ActiveDump | None
 
 
+class SetReady(Struct, tag=True):
+    is_ready: bool
+
+
 class MonitorStatus(Struct, kw_only=True):
     """All that a restarted agent needs to adopt the process."""
 
@@ -85,6 +89,8 @@ class MonitorStatus(Struct, kw_only=True):
     software_version: str
     # Of the credentials that were installed when the process started.
     credentials_id: str = ""
+    # The latest verdict of the readiness check, or None until the process is first ready.
+    is_ready: bool | None = None
     is_terminating: bool = False
     has_exited: bool = False
     has_failed: bool = False
@@ -94,7 +100,7 @@ class MonitorStatus(Struct, kw_only=True):
     dump: ActiveDump | None = None
 
 
-MonitorCommand = Launch | Terminate | FollowRunState | SetDump
+MonitorCommand = Launch | Terminate | FollowRunState | SetDump | SetReady
 COMMAND_DECODER: msgspec.json.Decoder[MonitorCommand] = msgspec.json.Decoder(MonitorCommand)
 STATUS_DECODER = msgspec.json.Decoder(MonitorStatus)
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl import __version__
 from runctl.agent.checks import CheckRunner
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
@@ -21,6 +22,7 @@ from runctl.agent.monitor_protocol import (
     MonitorStatus,
     ProcessIdentity,
     SetDump,
+    SetReady,
     Terminate,
     build_socket_address,
 )
@@ -67,7 +69,7 @@ class SupervisedProcess:
         self._monitor: MonitorClient | None = None
         self._status = adopted
         self._desired: DesiredRunState | None = None
-        self._is_ready = self._get_readiness_check() is None
+        self._is_ready = self._get_readiness_check() is None or bool(adopted and adopted.is_ready)
         self._sent_dump: ActiveDump | None = None
         self._is_crash_looping = False
         self._restart_count = adopted.restart_count if adopted else 0
@@ -186,8 +188,8 @@ class SupervisedProcess:
                 monitor.send_command(Terminate())
             else:
                 self._context.ports.ports_by_replica[self.identity.name] = status.ports
-                stack.callback(asyncio.create_task(self._run_checks(monitor)).cancel)
-            self._is_ready = self._get_readiness_check() is None
+                stack.callback(asyncio.create_task(self._run_checks(monitor, status.is_ready is not None)).cancel)
+            self._is_ready = self._get_readiness_check() is None or bool(status.is_ready)
             if self._is_crash_looping:
                 stack.callback(self._loop.call_later(RECOVERED_UPTIME_S, self._end_crash_loop).cancel)
             if self.identity.replica is None:
@@ -258,17 +260,21 @@ class SupervisedProcess:
 
     def _set_ready(self, is_ready: bool) -> None:
         self._is_ready = is_ready
+        # A monitor of an earlier release would exit on this command.
+        if self._monitor and self._status and self._status.software_version == __version__:
+            self._monitor.send_command(SetReady(is_ready))
         self._send_desired_state()
         self._context.report_change()
 
-    async def _run_checks(self, monitor: MonitorClient) -> None:
+    async def _run_checks(self, monitor: MonitorClient, was_ready: bool) -> None:
         """The liveness check starts when the process is first ready, so a slow start is not a failure."""
         replica = self.identity.replica
         async with asyncio.TaskGroup() as group:
             if check := self._get_readiness_check():
                 readiness = self._create_check_runner(check)
-                await readiness.wait_for_success()
-                self._set_ready(True)
+                if not was_ready:
+                    await readiness.wait_for_success()
+                    self._set_ready(True)
                 if replica:
                     group.create_task(self._track_readiness(readiness))
             if replica and replica.process.liveness:
@@ -277,8 +283,9 @@ class SupervisedProcess:
 
     async def _track_readiness(self, readiness: CheckRunner) -> None:
         while True:
-            self._record_failure(f"its readiness check {await readiness.wait_for_failure()}")
-            self._set_ready(False)
+            if self._is_ready:
+                self._record_failure(f"its readiness check {await readiness.wait_for_failure()}")
+                self._set_ready(False)
             await readiness.wait_for_success()
             self._set_ready(True)
 

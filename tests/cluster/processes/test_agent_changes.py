@@ -43,3 +43,16 @@ def test_rollback_brings_back_a_server_whose_host_was_mistyped(start_cluster):
     cluster.apply_config(config)
     wait_until(lambda: find_pid(cluster, f"readout-{SERVER}-0"))
     cluster.wait_until_healthy()
+
+
+def test_process_that_hangs_while_its_agent_restarts_is_restarted(start_cluster, tmp_path):
+    hung_path = tmp_path / "hung"
+    check = {"command": ["test", "!", "-e", str(hung_path)], "interval_s": 0.2}
+    script = f"rm -f {hung_path}; exec sleep 1000"
+    process = build_shell_process("checked", script, placement=PLACEMENT, readiness=check, liveness=check)
+    cluster = start_cluster("small", {"processes": [process]})
+    old_pid, agent_pid = wait_for_replicas(cluster)["checked-0"].pid, find_pid(cluster, f"agent-{SERVER}")
+    os.kill(agent_pid, signal.SIGSTOP)
+    hung_path.touch()
+    os.kill(agent_pid, signal.SIGKILL)
+    wait_for_replica(cluster, "checked-0", lambda replica: replica.state == "running" and replica.pid != old_pid)
