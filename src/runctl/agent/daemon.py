@@ -114,8 +114,8 @@ class Agent:
     async def run(self) -> bool:
         """Return True if the agent must be restarted, in which case its processes are still running."""
         context = self._context
-        adopted = await discover_processes(list_socket_addresses(self._settings.server_directory))
-        await self._check_startup(is_restart=bool(adopted))
+        adopted, late_queries = await discover_processes(list_socket_addresses(self._settings.server_directory))
+        await self._check_startup(is_restart=bool(adopted or late_queries))
         # Adopted replicas run until a controller says otherwise. Others wait for one, because they may have moved.
         self._replicas = [status.identity for status in adopted if status.identity.replica]
         for dump in filter(None, (status.dump for status in adopted)):
@@ -147,6 +147,7 @@ class Agent:
                 loops.append(
                     keep_endpoints_current(self._list_client_configs, lambda: self._cache.spec.list_api_endpoints())
                 )
+                loops += map(self._supervisor.stop_late_process, late_queries)
                 tasks = [group.create_task(loop) for loop in loops]
                 await self._exit_requested.wait()
                 if not (is_restart := self._is_restart):

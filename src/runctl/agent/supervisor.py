@@ -16,17 +16,22 @@ logger = logging.getLogger(__name__)
 ADOPTION_TIMEOUT_S = 5.0
 
 
-async def discover_processes(addresses: Iterable[str]) -> list[MonitorStatus]:
-    """Return the processes that the monitors of an earlier agent still run."""
+async def discover_processes(
+    addresses: Iterable[str],
+) -> tuple[list[MonitorStatus], list[asyncio.Task[MonitorStatus | None]]]:
+    """Return the processes that the monitors of an earlier agent still run, and the queries of stalled monitors."""
 
     async def fetch_status(address: str) -> MonitorStatus | None:
         with contextlib.suppress(OSError), contextlib.closing(await MonitorClient.connect(address)) as monitor:
-            if status := await asyncio.wait_for(monitor.receive_status(), ADOPTION_TIMEOUT_S):
+            if status := await monitor.receive_status():
                 logger.info("adopting %s with pid=%d", status.identity.name, status.pid)
                 return status
         return None
 
-    return [status for status in await asyncio.gather(*map(fetch_status, addresses)) if status]
+    if queries := [asyncio.create_task(fetch_status(address)) for address in addresses]:
+        await asyncio.wait(queries, timeout=ADOPTION_TIMEOUT_S)
+    statuses = [status for query in queries if query.done() and (status := query.result())]
+    return statuses, [query for query in queries if not query.done()]
 
 
 class Supervisor:
@@ -51,6 +56,12 @@ class Supervisor:
             self._run_states.pop(name, None)
         self._declared = declared
         self._reconcile()
+
+    async def stop_late_process(self, query: asyncio.Task[MonitorStatus | None]) -> None:
+        """Stop the process of a monitor that answers after the adoption, unless it has been declared since."""
+        if (status := await query) and status.identity.name not in self.processes:
+            self._start_process(status.identity, status)
+            self._reconcile()
 
     def follow_run_states(self, states: dict[str, DesiredRunState]) -> None:
         self._run_states |= states

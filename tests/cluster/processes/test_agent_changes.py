@@ -4,6 +4,8 @@ import json
 import os
 import signal
 
+import psutil
+
 from runctl.sim.processes import is_process_alive
 from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replica, wait_for_replicas
 from tests.support.waiting import wait_until
@@ -56,3 +58,15 @@ def test_process_that_hangs_while_its_agent_restarts_is_restarted(start_cluster,
     hung_path.touch()
     os.kill(agent_pid, signal.SIGKILL)
     wait_for_replica(cluster, "checked-0", lambda replica: replica.state == "running" and replica.pid != old_pid)
+
+
+def test_removed_replica_whose_monitor_missed_the_adoption_is_stopped(start_cluster):
+    cluster = start_cluster("small", {"processes": [build_shell_process("idle", "sleep 1000", placement=PLACEMENT)]})
+    replica_pid = wait_for_replicas(cluster)["idle-0"].pid
+    monitor_pid, agent_name = psutil.Process(replica_pid).ppid(), f"agent-{SERVER}"
+    os.kill(monitor_pid, signal.SIGSTOP)
+    os.kill(agent_pid := find_pid(cluster, agent_name), signal.SIGKILL)
+    declare_processes(cluster)
+    wait_until(lambda: cluster.client.get_process(agent_name).pid not in (None, agent_pid))
+    os.kill(monitor_pid, signal.SIGCONT)
+    wait_until(lambda: not is_process_alive(replica_pid))
