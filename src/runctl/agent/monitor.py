@@ -43,6 +43,8 @@ READ_BYTES = 65536
 MAX_OUTPUT_BYTES_PER_S = 4 * 2**20
 MAX_ERROR_BYTES = 400
 RETRY_INTERVAL_S = 0.05
+# A replica's failure waits this long for a restarted agent to read it.
+FAILURE_RETENTION_S = 30.0
 # Declared processes yield the CPU to capture.
 DECLARED_NICENESS = 10
 
@@ -124,6 +126,7 @@ class Monitor:
         self._output_tail = b""
         self._output_resume_time = 0.0
         self._kill_time: float | None = None
+        self._retention_deadline: float | None = None
         self._sent_status = b""
         self._control: LineSocket | None = None
         self._driver: TransitionDriver | None = None
@@ -174,6 +177,16 @@ class Monitor:
                 self._kill_time = time.monotonic() + RETRY_INTERVAL_S
             self._handle_events()
         self._read_output()
+        if self._status.identity.replica and self._status.has_failed and self._agent is None:
+            self._retain_failure()
+
+    def _retain_failure(self) -> None:
+        """Return when an agent has read the failure and has sent Terminate."""
+        self._kill_time, self._sampler, self._retention_deadline = None, None, time.monotonic() + FAILURE_RETENTION_S
+        while self._retention_deadline is not None and time.monotonic() < self._retention_deadline:
+            self._announce_dump(None)
+            self._send_status()
+            self._handle_events()
 
     def _open_channel(self, child_descriptor: int) -> LineSocket:
         own_socket, self._child_sockets[child_descriptor] = socket.socketpair()
@@ -204,6 +217,7 @@ class Monitor:
         now = time.monotonic()
         handlers: dict[int, Callable[[], None]] = {self._signal_fd: self._handle_signals}
         deadlines = [self._kill_time, self._announcer.deadline, self._sampler.sample_time if self._sampler else None]
+        deadlines.append(self._retention_deadline)
         if self._agent:
             handlers[self._agent.socket.fileno()] = self._receive_commands
             if self._agent.unsent:
@@ -303,6 +317,7 @@ class Monitor:
         self._log_event(description)
 
     def _terminate(self, failure: str) -> None:
+        self._retention_deadline = None
         if self._status.is_terminating:
             return
         self._status.is_terminating = True

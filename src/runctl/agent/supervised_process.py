@@ -77,6 +77,8 @@ class SupervisedProcess:
         self._last_error = ""
         self._removed = Signal()
         context.ports.ports_by_replica[identity.name] = adopted.ports if adopted else {}
+        if adopted and adopted.has_failed and adopted.has_exited:
+            self._record_failure(adopted.last_error)
 
     def get_status(self) -> ProcessStatus:
         status, replica = self._status, self.identity.replica
@@ -184,7 +186,7 @@ class SupervisedProcess:
                 raise ChildProcessError("its monitor exited")
             self._monitor, self._restart_count = monitor, status.restart_count
             self._desired = self._desired or status.desired
-            if self.is_removed or status.identity != self.identity:
+            if self.is_removed or status.has_exited or status.identity != self.identity:
                 monitor.send_command(Terminate())
             else:
                 self._context.ports.ports_by_replica[self.identity.name] = status.ports

@@ -70,3 +70,23 @@ def test_removed_replica_whose_monitor_missed_the_adoption_is_stopped(start_clus
     wait_until(lambda: cluster.client.get_process(agent_name).pid not in (None, agent_pid))
     os.kill(monitor_pid, signal.SIGCONT)
     wait_until(lambda: not is_process_alive(replica_pid))
+
+
+def test_exit_while_the_agent_restarts_is_recorded(start_cluster):
+    cluster = start_cluster("small", {"processes": [build_shell_process("idle", "sleep 1000", placement=PLACEMENT)]})
+    replica_pid, agent = wait_for_replicas(cluster)["idle-0"].pid, psutil.Process(find_pid(cluster, f"agent-{SERVER}"))
+    # The agent's parent would restart it at once.
+    (parent := agent.parent()).suspend()
+    try:
+        agent.kill()
+        wait_until(lambda: not is_process_alive(agent.pid))
+        os.kill(replica_pid, signal.SIGKILL)
+        wait_until(lambda: not psutil.pid_exists(replica_pid))
+    finally:
+        parent.resume()
+    assert "SIGKILL" in wait_for_replicas(cluster, restart_count=1)["idle-0"].last_error
+    wait_until(
+        lambda: any(
+            event.kind == "process_failed" and "idle-0" in event.message for event in cluster.client.list_events()
+        )
+    )
