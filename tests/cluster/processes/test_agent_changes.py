@@ -65,9 +65,10 @@ def test_removed_replica_whose_monitor_missed_the_adoption_is_stopped(start_clus
     replica_pid = wait_for_replicas(cluster)["idle-0"].pid
     monitor_pid, agent_name = psutil.Process(replica_pid).ppid(), f"agent-{SERVER}"
     os.kill(monitor_pid, signal.SIGSTOP)
-    os.kill(agent_pid := find_pid(cluster, agent_name), signal.SIGKILL)
-    declare_processes(cluster)
-    wait_until(lambda: cluster.client.get_process(agent_name).pid not in (None, agent_pid))
+    os.kill(find_pid(cluster, agent_name), signal.SIGKILL)
+    declare_processes(cluster, build_shell_process("other", "sleep 1000", placement=PLACEMENT))
+    # Only an agent that has finished its adoption starts this replica.
+    wait_for_replica(cluster, "other-0", lambda replica: replica.state == "running")
     os.kill(monitor_pid, signal.SIGCONT)
     wait_until(lambda: not is_process_alive(replica_pid))
 
@@ -84,7 +85,7 @@ def test_exit_while_the_agent_restarts_is_recorded(start_cluster):
         wait_until(lambda: not psutil.pid_exists(replica_pid))
     finally:
         parent.resume()
-    assert "SIGKILL" in wait_for_replicas(cluster, restart_count=1)["idle-0"].last_error
+    assert "signal 9" in wait_for_replicas(cluster, restart_count=1)["idle-0"].last_error
     wait_until(
         lambda: any(
             event.kind == "process_failed" and "idle-0" in event.message for event in cluster.client.list_events()
