@@ -18,7 +18,7 @@ MAGIC = b"RCTL"
 # The daemons are upgraded together, but the front-ends are not, so the two protocols have separate versions.
 FRONTEND_PROTOCOL_VERSION = 1
 # Releases 0.1.0 and 0.2.0 have version 1.
-DAEMON_PROTOCOL_VERSION = 2
+DAEMON_PROTOCOL_VERSION = 3
 
 
 def compute_key_id(key: bytes) -> bytes:

@@ -237,7 +237,7 @@ def test_daemons_of_different_releases_refuse_each_other():
 
     with pytest.raises(AuthenticationError, match=r"versions 1 to 1, .* install the same release"):
         asyncio.run(connect_networks(TcpNetwork, OldNetwork))
-    with pytest.raises(AuthenticationError, match="versions 2 to 2"):
+    with pytest.raises(AuthenticationError, match="versions 3 to 3"):
         asyncio.run(connect_networks(OldNetwork, TcpNetwork))
 
 
