@@ -12,9 +12,11 @@ from runctl.etcd.keys import STATE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, StoreUnavailableError, build_prefix_range
 from runctl.model.identifiers import NodeKind
+from runctl.node.controller_client import ControllerClient
 from runctl.runs.change import ControlChange
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
+from runctl.transport.peers import PeerPool
 from tests.simulation.store import RemoteStore
 
 
@@ -44,6 +46,10 @@ class SimulatedApiServer:
             spec=cluster.spec,
             mirror=self._mirror,
             clock=cluster,
+            controller=ControllerClient(
+                PeerPool(cluster.create_network(node.address.host)),
+                [other.address for other in cluster.spec.list_controllers()],
+            ),
             node_context=SimpleNamespace(node=node, network=cluster.create_network(node.address.host)),
             get_service=lambda service_type: services[service_type],
         )

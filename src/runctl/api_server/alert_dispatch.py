@@ -25,9 +25,11 @@ from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S
+from runctl.protocol.runs import AlertLookup, LookUpAlert
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
 from runctl.runs.tables import CONTROL
+from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +37,8 @@ logger = logging.getLogger(__name__)
 LOG_PREFIX = "acknowledged alert: "
 # Only etcd knows old alert IDs, so it gets this long to answer before the agents are told.
 DIRECT_PATH_DELAY_S = 0.25
+# If etcd is silent for this long, it may be reachable from the controller, which gets the rest of that delay.
+LOOKUP_DELAY_S = 0.05
 # Longer than an etcd election, so that the response normally has the dump's number.
 RECORD_TIMEOUT_S = 1.25
 # Longer than a failover, so that a slot whose writer has just failed is confirmed by its successor.
@@ -43,6 +47,10 @@ CONFIRMATION_TIMEOUT_S = 1.5
 
 class AcceptanceReplacedError(Exception):
     pass
+
+
+class SourceMutedError(Exception):
+    """etcd has a mute that this server's mirror lacks."""
 
 
 class Acknowledgement(NamedTuple):
@@ -63,6 +71,8 @@ class PendingAlert:
         self._alert = alert
         self._accepted_time = time.monotonic()
         self._is_shared = False
+        # The senders of this ID that are not known to be muted.
+        self.sources: set[str] = set()
 
     def get_alert(self) -> Alert:
         spec, age_s = self._spec, time.monotonic() - self._accepted_time
@@ -92,17 +102,42 @@ class AlertDispatcher:
     async def dispatch_alert(self, alert: Alert) -> Acknowledgement:
         """Return the first acceptance of the alert's ID. Raise OutcomeUnknownError if no writer confirms it."""
         pending, recording = self._start_recording(replace(alert, is_provisional=True))
+        pending.sources.add(alert.source)
+        lookup = asyncio.create_task(self._look_up_alert(alert, recording))
+        try:
+            return await self._dispatch_pending_alert(pending, recording, lookup)
+        except SourceMutedError:
+            pending.sources.discard(alert.source)
+            raise
+        finally:
+            lookup.cancel()
+
+    async def _look_up_alert(self, alert: Alert, recording: asyncio.Task[AlertRecord | None]) -> AlertLookup:
+        """A server that is cut off from etcd would otherwise start a dump for an old ID or a muted source."""
+        if not (await asyncio.wait([recording], timeout=LOOKUP_DELAY_S))[0]:
+            with contextlib.suppress(TransportError):
+                return await self._context.controller.call(LookUpAlert(alert))
+        return AlertLookup(None, False)
+
+    async def _dispatch_pending_alert(
+        self, pending: PendingAlert, recording: asyncio.Task[AlertRecord | None], lookup: asyncio.Task[AlertLookup]
+    ) -> Acknowledgement:
+        def get_record() -> AlertRecord | None:
+            return _get_record(recording) or (lookup.result().record if lookup.done() else None)
+
         await asyncio.wait([recording], timeout=DIRECT_PATH_DELAY_S)
-        if record := _get_record(recording):
+        if record := get_record():
             return await self._acknowledge_alert(record.alert, record.dump_number)
+        if lookup.done() and lookup.result().is_muted:
+            raise SourceMutedError
         pending.set_shared_alert(pending.get_alert())
         confirmation, _ = await asyncio.gather(
             self._propose_alert(pending), asyncio.wait([recording], timeout=RECORD_TIMEOUT_S)
         )
-        if record := _get_record(recording):
+        if record := get_record():
             return await self._acknowledge_alert(record.alert, record.dump_number)
         if not confirmation.is_capturing:
-            raise self._build_error(alert, "neither etcd nor any slot's writer confirmed it")
+            raise self._build_error(pending.get_alert(), "neither etcd nor any slot's writer confirmed it")
         pending.set_shared_alert(replace(pending.get_alert(), is_provisional=False))
         return await self._acknowledge_alert(pending.get_alert(), None, confirmation.list_unconfirmed_slots())
 
@@ -136,14 +171,14 @@ class AlertDispatcher:
         context = self._context
 
         async def commit_unless_replaced(alert: Alert, transaction: Transaction) -> TransactionResult:
-            if pending.get_alert() != alert:
+            if pending.get_alert() != alert or not pending.sources:
                 raise AcceptanceReplacedError
             return await context.get_service(StoreGuard).commit_verified(transaction)
 
         alert = pending.get_alert()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
-                while True:
+                while pending.sources:
                     alert = pending.get_alert()
                     with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
                         commit = partial(commit_unless_replaced, alert)

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from runctl.model.control import Alert
+from runctl.model.control import Alert, AlertRecord
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import Tick
@@ -13,6 +13,18 @@ class SetKeepalive(Message):
     """From an API server to an agent, for a connection that is idle between alerts."""
 
     interval_s: float
+
+
+class AlertLookup(Message):
+    # The record of the alert's ID, if etcd has one.
+    record: AlertRecord | None
+    is_muted: bool
+
+
+class LookUpAlert(Request[AlertLookup]):
+    """To the run controller, from an API server to which etcd has not answered."""
+
+    alert: Alert
 
 
 class UnrecordedAlerts(Message):

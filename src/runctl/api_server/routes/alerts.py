@@ -24,7 +24,7 @@ from runctl.api.schemas.dumps import (
 )
 from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal
 from runctl.api_server.alert_correction import AlertCorrector
-from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S, Acknowledgement, AlertDispatcher
+from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S, Acknowledgement, AlertDispatcher, SourceMutedError
 from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, RefusalLog, log_ignored_alert
 from runctl.api_server.auth import AlertSource, AnyRole, Expert
 from runctl.api_server.context import ApiContext, Context
@@ -97,7 +97,11 @@ async def send_alert(
     alert = replace(alert, request_id=submission.request_id)
     corrector = context.get_service(AlertCorrector)
     corrector.add_alert(alert, is_trigger_relative=request.trigger_time is None and request.trigger_tick is None)
-    acknowledgement = await context.get_service(AlertDispatcher).dispatch_alert(alert)
+    try:
+        acknowledgement = await context.get_service(AlertDispatcher).dispatch_alert(alert)
+    except SourceMutedError:
+        corrector.discard_alert(alert)
+        return await _ignore_alert(context, principal, submission, request.id, Disposition.MUTED)
     first, number, unconfirmed_slots = acknowledgement
     if first.is_clamped:
         offset_s = to_seconds(first.trigger_tick - first.accepted_tick)

@@ -15,11 +15,12 @@ from runctl.model.identifiers import DumpNumber
 from runctl.model.ticks import MIN_TICK, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S, fetch_unrecorded_alerts
 from runctl.node.signals import Signal
-from runctl.protocol.runs import AlertStatusList, ReportAlerts
+from runctl.protocol.runs import AlertLookup, AlertStatusList, LookUpAlert, ReportAlerts
 from runctl.runs.alert_commit import commit_alert
 from runctl.runs.dumps import sort_acceptances
-from runctl.runs.tables import ALERTS, CONTROL
+from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
 from runctl.transport.peers import PeerPool
 
 ALERT_ID_RETENTION_S = 30 * 86400.0
@@ -47,6 +48,7 @@ class AlertRecorder:
         self._first_report_deadline = asyncio.get_running_loop().time() + FIRST_REPORT_DELAY_S
         self._last_query_time = -math.inf
         self._router.add(ReportAlerts, self._handle_report)
+        self._router.add(LookUpAlert, self._look_up_alert)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -91,6 +93,16 @@ class AlertRecorder:
     def _handle_report(self, _: Connection, report: ReportAlerts) -> AlertStatusList:
         unrecorded = self._add_alerts(report.alerts)
         return AlertStatusList(not unrecorded, [alert for alert in report.alerts if self._is_expired(alert)])
+
+    async def _look_up_alert(self, _: Connection, request: LookUpAlert) -> AlertLookup:
+        """The read is linearizable, because a stale mute would discard a real alert."""
+        keys = [CONTROL.build_key(), build_alert_key(request.alert.id, request.alert.is_drill)]
+        try:
+            control, record = (entry.value for entry in (await self._store.etcd.get_keys(keys)).entries)
+        except StoreUnavailableError as error:
+            raise RefusedError(f"the controller cannot read etcd: {error}", "unavailable") from error
+        is_muted = control is not None and request.alert.source in CONTROL.decode(control).muted_sources
+        return AlertLookup(ALERTS.decode(record) if record else None, is_muted)
 
     def _is_expired(self, alert: Alert) -> bool:
         """Return whether `alert` is recorded, and its dump is settled or its window has left the rings."""
