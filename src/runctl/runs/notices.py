@@ -101,4 +101,4 @@ def _build_id(document: dict[str, Any], is_new_detection: bool) -> str:
     identifier = _to_list(document.get("id") or document.get("_id") or digest)[0]
     parts = [document.get("mission"), identifier, document.get("trigger_time") if is_new_detection else None]
     alert_id = "/".join(str(part) for part in parts if part)
-    return alert_id if 0 < len(alert_id) <= MAX_ALERT_ID_LENGTH and alert_id.isprintable() else digest
+    return alert_id if alert_id.strip() and len(alert_id) <= MAX_ALERT_ID_LENGTH and alert_id.isprintable() else digest

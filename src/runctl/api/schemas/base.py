@@ -1,5 +1,6 @@
 """The base classes and field types of all request and response bodies."""
 
+import re
 import secrets
 from typing import Annotated
 from unicodedata import normalize
@@ -13,6 +14,7 @@ from pydantic import (
     Field,
     PlainSerializer,
     WithJsonSchema,
+    field_validator,
 )
 
 from runctl.model.names import validate_name
@@ -52,6 +54,15 @@ def _parse_time_text(value: object) -> object:
 RequestTime = Annotated[AwareDatetime, BeforeValidator(_parse_time_text)]
 
 
+def _check_text(value: object) -> None:
+    if isinstance(value, str):
+        if not value.isascii() and (match := re.search("[\ud800-\udfff]", value)):
+            raise ValueError(f"must be valid Unicode, but has the lone surrogate {match[0]!a}")
+    elif isinstance(value, dict | list):
+        for item in (*value, *value.values()) if isinstance(value, dict) else value:
+            _check_text(item)
+
+
 def generate_request_id() -> str:
     return secrets.token_hex(12)
 
@@ -67,6 +78,13 @@ class RequestModel(BaseModel):
     """Unknown fields are rejected, so a misspelt field changes nothing."""
 
     model_config = ConfigDict(extra="forbid", allow_inf_nan=False)
+
+    @field_validator("*")
+    @classmethod
+    def check_encodable(cls, value: object) -> object:
+        """JSON can escape a lone surrogate, which no record or message can hold."""
+        _check_text(value)
+        return value
 
 
 class CommandRequest(RequestModel):

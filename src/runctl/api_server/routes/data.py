@@ -39,11 +39,11 @@ from runctl.archive.source import (
 )
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, iterate_records
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
-from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, floor_to_grid, subtract_ranges
+from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, clip_ranges, floor_to_grid, subtract_ranges
 
 router = APIRouter()
 
@@ -117,7 +117,7 @@ async def read_log(
     blocks = []
     if log:
         async with context.get_service(ReadQueues).log_reads.admit_read():
-            blocks = await _read_page({(slot, log_range.stream): log}, [log_range], {})
+            blocks = await _read_page({(slot, log_range.stream): log}, [log_range], {}, context.spec.grid_ticks)
     if log and include_pending and not blocks:
         pending = subtract_ranges(clip_ranges(log.layout.pending, start_tick, end_tick), log.unlocated_ranges)
         if pending and pending[0][0] == start_tick:
@@ -206,17 +206,17 @@ async def _read_page_through_cache(context: ApiContext, ranges: Sequence[LogRang
     cache = context.get_service(DataService).read_cache
     if cached_ranges := cache.list_archived_prefix(ranges):
         logs = {(slot, stream): cache.logs[slot, stream] for slot, stream, _, _ in cached_ranges}
-        blocks = await _read_page(logs, cached_ranges, cache.locations)
+        blocks = await _read_page(logs, cached_ranges, cache.locations, context.spec.grid_ticks)
         # The reason of a gap depends on the loss index, which can change after a trim.
         if all(block.gap_reason is None for block in blocks):
             return blocks
     logs = await _open_logs(context, ranges)
     cache.add_logs(logs)
-    return await _read_page(logs, ranges, cache.locations)
+    return await _read_page(logs, ranges, cache.locations, context.spec.grid_ticks)
 
 
 async def _read_page(
-    logs: Mapping[LogId, SavedLog], ranges: Sequence[LogRange], locations: FileLocations
+    logs: Mapping[LogId, SavedLog], ranges: Sequence[LogRange], locations: FileLocations, grid_ticks: int
 ) -> list[Block]:
     """Return a saved prefix of the concatenation of `ranges`."""
     blocks: list[Block] = []
@@ -243,5 +243,21 @@ async def _read_page(
             return blocks
         if isinstance(error, ReleasedRangeError):
             raise CommandRefusedError(f"{error}; use the off-site copies, or select another range") from error
+        await _check_fragment_boundary(logs, LogRange(slot, stream, start_tick, end_tick), grid_ticks)
         raise UnavailableError(f"{error}; check `runctl get storage`, and try again") from error
     return blocks
+
+
+async def _check_fragment_boundary(logs: Mapping[LogId, SavedLog], log_range: LogRange, grid_ticks: int) -> None:
+    """Raise BadInputError if `log_range` is unreadable because it starts inside a fragment."""
+    tick, position = log_range.start_tick, floor_to_grid(log_range.start_tick, grid_ticks)
+    interval = log_range._replace(end_tick=ceil_to_grid(tick, grid_ticks))
+    # With a grid of one tick, a failure of these reads is not examined again.
+    while position < tick and (blocks := await _read_page(logs, [interval._replace(start_tick=position)], {}, 1)):
+        for record in (record for block in blocks if not block.gap_reason for record in iterate_records(block)):
+            if record.start_tick < tick < record.end_tick:
+                raise BadInputError(
+                    f"start_tick={tick} is inside the fragment that starts at tick {record.start_tick}; "
+                    f"use a multiple of grid_ticks={grid_ticks}, or the end of a block"
+                )
+        position = blocks[-1].end_tick
