@@ -16,6 +16,8 @@ from runctl.model.times import parse_timestamp
 from runctl.runs.voevents import decode_voevent
 
 MAX_ALERT_ID_LENGTH = 200
+# A document that the JSON parser just accepts would exceed the recursion limit in a later step.
+MAX_NESTING_DEPTH = 100
 # Values of `alert_type` and `alert_tense` that mark a test. "mock" and "injected" occur in early GCN schemas.
 _TEST_MARKERS = frozenset({"test", "injection", "injected", "mock"})
 # The values of `alert_tense`, and a VOEvent's roles, that rule out a present event.
@@ -52,7 +54,17 @@ def decode_notice(content: bytes) -> dict[str, Any]:
             "expected a JSON object with alert_type and either neutrino_times (SNEWS 2.0) or trigger_time (GCN), "
             "or a VOEvent"
         )
+    _check_nesting_depth(document)
     return document
+
+
+def _check_nesting_depth(document: dict[str, Any]) -> None:
+    containers: list[Any] = [document]
+    for _ in range(MAX_NESTING_DEPTH):
+        values = (value for item in containers for value in (item.values() if isinstance(item, dict) else item))
+        containers = [value for value in values if isinstance(value, dict | list)]
+    if containers:
+        raise ValueError(f"the alert's JSON exceeds the limit of {MAX_NESTING_DEPTH} nested levels")
 
 
 def parse_notice(document: dict[str, Any]) -> Notice:
