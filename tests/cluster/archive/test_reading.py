@@ -113,7 +113,8 @@ def test_bad_selection_is_refused_and_writes_nothing(cluster, paused_run, tmp_pa
 
 
 def test_export_of_a_dump_in_progress_says_that_ticks_are_pending(cluster, tmp_path):
-    dump = cluster.client.send_alert(is_drill=True)
+    # The reply has no dump number if etcd is slow. A repeat of the alert has it once the alert is recorded.
+    dump = wait_until(lambda: (result := cluster.client.send_alert("drill", is_drill=True)).number and result)
     result = run_cli(cluster, "export", "--dump", dump.number, "--output", tmp_path)
     cluster.client.cancel_drill(dump.number)
     assert "still pending" in result.stderr

@@ -1,4 +1,8 @@
-"""Archiving with one slow disk among three archivers."""
+"""Archiving with slow archivers."""
+
+import dataclasses
+
+import pytest
 
 from runctl.api.schemas.data import DataSelection
 from runctl.model.ticks import to_ticks
@@ -29,3 +33,26 @@ def test_other_archivers_take_over_the_work_of_a_slow_one(start_cluster):
     for records in read_records(file.copies[0].path for file in files).values():
         assert_tiling(records, 0, max(run.stop_tick, records[-1][1]))
     assert client.verify_data(DataSelection(run=run.number)).ok
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="if all archivers are short of CPU time, they never catch up, storage fills and the run loses data",
+)
+def test_run_loses_nothing_while_all_archivers_are_short_of_cpu_time(start_cluster):
+    profile = dataclasses.replace(PROFILES["small"], run_bytes_per_s=2e6)
+    config = build_profile(profile, {"dump.duration_s": 0.1, "dump.pretrigger_s": 0})
+    for server in (server for rack in config["sites"][0]["racks"] for server in rack["servers"]):
+        server["disk_capacity_bytes"] = 10_000_000
+    cluster = start_cluster(config)
+    client = cluster.client
+    run = client.start_run()
+    cluster.inject_fault("slow-cpu", "process/archiver-surface-s1", "process/archiver-surface-s2", cpu_percent=1)
+
+    def find_decided_run():
+        is_over = (client.get_clock().present_tick or 0) > run.start_tick + to_ticks(60)
+        current_run = client.get_run(run.number)
+        return (is_over or current_run.lost_ticks) and current_run
+
+    assert wait_until(find_decided_run, 120, interval_s=1).lost_ticks == 0
