@@ -25,6 +25,7 @@ from runctl.storage.log_format import (
 )
 from runctl.storage.node_index import NodeIndex
 from runctl.storage.records import DataRecord, EpochRecord, Record, TrimRecord
+from runctl.storage.salvage import read_around_bad_blocks
 from runctl.storage.space import RESERVE_FILE_COUNT, SpaceAccount
 from runctl.storage.version_1 import DumpStreams
 
@@ -62,8 +63,9 @@ class LogFiles:
             self._next_file_number = file_number + 1
             if not await self._load_index_file(file_number):
                 # After a process crash the last commit may be readable without being durable.
-                await self.disk.sync_file(build_file_name(file_number))
-                self.files[file_number] = await self._scan_log_file(file_number, self.index)
+                await self.disk.sync_file(name := build_file_name(file_number))
+                data = await read_around_bad_blocks(self.disk, name, self._sizes[name])
+                self.files[file_number] = await self._scan_log_file(file_number, data, self.index)
         self.index.drop_trimmed()
         for file_number in self._list_numbers(INDEX_SUFFIX):
             if file_number not in self.files:
@@ -95,9 +97,8 @@ class LogFiles:
             self.index.add_location(sequence, sequence.start_tick, sequence.end_tick)
         return True
 
-    async def _scan_log_file(self, file_number: int, index: NodeIndex) -> FileIndex:
+    async def _scan_log_file(self, file_number: int, data: memoryview, index: NodeIndex) -> FileIndex:
         name = build_file_name(file_number)
-        [data] = await self.disk.read_spans(name, [DiskSpan(0, self._sizes.get(name, 0))], bypass_cache=True)
         file = FileIndex(file_number)
         for item_index, item in enumerate(parse_log(file_number, data, self._dump_streams)):
             if isinstance(item, Commit):
@@ -171,7 +172,10 @@ class LogFiles:
             async with self._rebuild_lock:
                 if file.tables is None:
                     logger.warning("rebuilding the unreadable index of file_number=%d", file.file_number)
-                    file.restore_tables(await self._scan_log_file(file.file_number, NodeIndex()))
+                    name = build_file_name(file.file_number)
+                    span = DiskSpan(0, self._sizes.get(name, 0))
+                    [data] = await self.disk.read_spans(name, [span], bypass_cache=True)
+                    file.restore_tables(await self._scan_log_file(file.file_number, data, NodeIndex()))
         assert file.tables is not None
         return bytes(file.tables[sequence.index])
 
