@@ -7,6 +7,7 @@ from tests.support.progress import wait_for_capture
 from tests.support.promises import check_promises
 from tests.support.storage_cluster import (
     build_unarchived_config,
+    get_condition_keys,
     wait_for_repair,
 )
 from tests.support.waiting import wait_until
@@ -54,6 +55,32 @@ def test_wiped_or_rolled_back_disk_is_refilled(start_cluster, fault):
     # Writers avoid a node that was late, and a rollback then has nothing to remove.
     wait_until(lambda: any(server in slot.storage_servers for slot in cluster.client.list_slots()))
     cluster.inject_fault(fault, target)
+    wait_for_repair(cluster)
+    check_promises(cluster)
+
+
+def test_health_is_at_risk_until_two_missing_copies_of_three_are_repaired(start_cluster):
+    """No storage server has a writer, so the partition stops only repair, which could otherwise precede the status."""
+    config = build_unarchived_config({"replica_count": 3})
+    for rack in config["sites"][0]["racks"]:
+        for server in rack["servers"]:
+            server["slot_capacity"] = 0 if "storage" in server["roles"] else 12
+    cluster = start_cluster(config)
+    cluster.client.start_run()
+    wait_for_capture(cluster, 1)
+    first, second, third = cluster.client.list_slots()[0].storage_servers
+    servers = [
+        f"server/{disk.server}" for disk in cluster.client.list_storage() if disk.server not in (first, second, third)
+    ]
+
+    cluster.inject_fault("network-partition", *servers, peers=["role/storage"])
+    cluster.inject_fault("pause", f"process/storage-{first}", f"process/storage-{second}")
+    wait_until(lambda: "storage_copy_missing" in get_condition_keys(cluster))
+    wait_for_capture(cluster, 1)
+    status = cluster.client.get_status()
+    assert status.health == "at_risk" and "storage_copy_missing" in {condition.key for condition in status.conditions}
+
+    cluster.restore(*servers)
     wait_for_repair(cluster)
     check_promises(cluster)
 
