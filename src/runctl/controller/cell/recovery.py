@@ -187,7 +187,7 @@ class CellRecovery:
         return [member.node.name for member in self._list_storage_members() if member.is_serving_storage]
 
     def _list_absent_members(self, present_nodes: Iterable[str]) -> list[Member]:
-        excluded_nodes = {*present_nodes, *self._store.directives.lost_nodes}
+        excluded_nodes = {*present_nodes, *self._store.directives.absent_nodes}
         return [member for member in self._list_storage_members() if member.node.name not in excluded_nodes]
 
     def _intersects_every_copyset(self, nodes: Iterable[str]) -> bool:
