@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 from msgspec.structs import replace
 
-from runctl.log.fencing import FenceAnswer, compute_fenced_tick, list_found_extents
+from runctl.log.fencing import FenceAnswer, compute_fenced_tick, list_found_extents, omit_dropped_epochs
 from runctl.log.horizon import ExaminedTicks, find_horizon
 from runctl.model.extents import (
     Extent,
@@ -201,6 +201,7 @@ def _add_extents(
     # No hole is closed from `queued_tick` on, and a copy of an append that is still in flight would only add load.
     has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in decision.record.leases)
     in_flight = [] if has_retired_lease else [(facts.queued_tick, MAX_TICK)]
+    answers = [omit_dropped_epochs(answer, stream, decision.record) for answer in answers]
     for extent in list_found_extents(answers, stream, covered + in_flight):
         covered.append((extent.start_tick, extent.end_tick))
         if count_racks(extent.replicas) >= replica_count:

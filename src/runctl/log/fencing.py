@@ -7,14 +7,16 @@ without such a node proves the same only when all its nodes have answered (F3).
 
 from collections.abc import Collection, Mapping
 from itertools import pairwise
+from operator import attrgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from runctl.model.extents import Extent, StorageReplica, count_racks, merge_extents
+from runctl.model.extents import Extent, StorageReplica, count_racks, merge_extents, select_extents
 from runctl.model.identifiers import Epoch, Stream
-from runctl.model.leases import UNKNOWN_BOOT_ID, Lease
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, TickSet
-from runctl.protocol.storage import FenceEntry, LogInventory
+from runctl.model.leases import UNKNOWN_BOOT_ID, Lease, SlotRecord
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, TickSet, subtract_ranges
+from runctl.protocol.storage import FenceEntry, HeldRange, LogInventory
 
 
 class FenceAnswer(Struct, frozen=True):
@@ -74,6 +76,36 @@ def list_blocking_nodes(
     return [
         replica.node for replica in lease.nodeset if replica.node in silent_nodes and replica.node not in lost_nodes
     ]
+
+
+def omit_dropped_epochs(answer: FenceAnswer, stream: Stream, record: SlotRecord) -> FenceAnswer:
+    """Return `answer` without the ticks that only epochs whose leases have been dropped have appended.
+
+    All that those epochs saved is in the log (F6). A node that missed their fence may since have admitted more (F4).
+    """
+    inventory, listed_epochs = answer.inventories[stream], {lease.epoch for lease in record.leases}
+
+    def is_dropped(epoch: Epoch) -> bool:
+        return epoch <= record.last_epoch and epoch not in listed_epochs
+
+    def may_have_saved_any_tick(lease: Lease) -> bool:
+        """It stands for forgotten epochs, or an earlier boot may have acknowledged a duplicate tick to it."""
+        replicas = [replica for replica in lease.nodeset if replica.node == answer.replica.node]
+        return lease.writer is None or any(replica.boot_id != answer.replica.boot_id for replica in replicas)
+
+    dropped = [held for held in inventory.held if is_dropped(held.epoch)]
+    if not dropped or any(map(may_have_saved_any_tick, record.leases)):
+        return answer
+    admitted = [
+        Extent(*ticks, epoch, ())
+        for epoch, ranges in inventory.admitted.items()
+        if not is_dropped(epoch)
+        for ticks in ranges
+    ]
+    other_ticks = subtract_ranges([(MIN_TICK, MAX_TICK)], [(held.start_tick, held.end_tick) for held in dropped])
+    kept = [HeldRange(part.start_tick, part.end_tick, part.epoch) for part in select_extents(admitted, other_ticks)]
+    kept += [held for held in inventory.held if not is_dropped(held.epoch)]
+    return replace(answer, inventories={stream: replace(inventory, held=sorted(kept, key=attrgetter("start_tick")))})
 
 
 def list_found_extents(answers: Collection[FenceAnswer], stream: Stream, excluded: list[TickRange]) -> list[Extent]:

@@ -3,8 +3,11 @@
 import asyncio
 from collections.abc import Awaitable, Iterable
 
+from msgspec.structs import replace
+
+from runctl.model.blocks import LogId
 from runctl.model.identifiers import Epoch, Incarnation, SlotId
-from runctl.model.ticks import MIN_TICK
+from runctl.model.ticks import MIN_TICK, Tick
 from runctl.model.timing import JITTER_S
 from runctl.protocol.storage import (
     Append,
@@ -16,11 +19,13 @@ from runctl.protocol.storage import (
     GetInventory,
     Inventory,
     LogData,
+    LogInventory,
     Priority,
     ReadLog,
     Trim,
 )
 from runctl.protocol.windows import CheckEpochs, EpochStatus
+from runctl.storage.admissions import AdmissionTable
 from runctl.storage.batch import CommitBatch, are_chunks_valid, count_payload_bytes
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.fences import FenceTable
@@ -42,6 +47,7 @@ class StorageService:
         self.committer = GroupCommitter(self.log)
         self.stale_write_count = 0
         self._fences = FenceTable(boot_id)
+        self._admissions = AdmissionTable()
         # The highest epochs that requests have named since the start. `maintain_files` makes them durable.
         self._seen_epochs: dict[SlotId, Epoch] = {}
         # The epoch of each slot's latest append.
@@ -60,6 +66,8 @@ class StorageService:
         entries = request.entries
         refusals = [self._check_entry(entry) for entry in entries]
         admitted = [entry for entry, refusal in zip(entries, refusals, strict=True) if not refusal]
+        for entry in admitted:
+            self._admissions.record_entry(entry)
 
         def add_entries(batch: CommitBatch) -> list[AppendResult]:
             return [
@@ -143,12 +151,16 @@ class StorageService:
         self.check_disk()
         results = [
             [
-                self.log.index.describe_log((entry.slot, stream), entry.final_ticks.get(stream, MIN_TICK))
+                self._describe_fenced_log((entry.slot, stream), entry.final_ticks.get(stream, MIN_TICK))
                 for stream in entry.fence_ticks
             ]
             for entry in request.entries
         ]
         return FenceReply(self.boot_id, results)
+
+    def _describe_fenced_log(self, log_id: LogId, final_tick: Tick) -> LogInventory:
+        inventory = self.log.index.describe_log(log_id, final_tick)
+        return replace(inventory, admitted=self._admissions.list_ranges(log_id, final_tick))
 
     def check_disk(self) -> None:
         """Raise RefusedError after a failure, because the disk's content may then differ from the index."""
@@ -172,6 +184,7 @@ class StorageService:
         for trim in trims:
             self.log.index.apply_record(TrimRecord((trim.slot, trim.stream), trim.tick))
             self._fences.raise_fence_tick((trim.slot, trim.stream), trim.tick)
+            self._admissions.trim_log((trim.slot, trim.stream), trim.tick)
         self.log.index.drop_trimmed()
 
     async def maintain_files(self) -> None:

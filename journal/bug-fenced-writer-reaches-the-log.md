@@ -1,0 +1,17 @@
+# Data of retired epochs was committed inside a pause
+
+**Found by** an independent model tester of the data path.
+
+**Symptom.** A rack is partitioned, its writers are replaced, and the run is paused. 30 to 73 slot-seconds that the old writers appended to their own rack's nodes were later copied, committed and archived.
+
+**Cause.** A lease is dropped once no copyset can accept it, so one rack may never get its fence. A later fence found that rack's data, and the log adopted it without regard to its epoch.
+
+**Fix.** A cut-off node cannot learn of the fence, so the decision now ignores ticks of epochs whose leases have been dropped. All that those saved is in the log already.
+
+Filtering by the stored epoch alone would lose data: a node acknowledges a tick that it holds without writing it again, so a valid writer's saved tick can carry a dropped epoch.
+A node therefore remembers what it has admitted from each epoch, and its answer lists that. Nothing is ignored while logs are rebuilt, or while a listed lease names an earlier boot of the node.
+So if such a node restarts before those ticks are decided, they can still be adopted. Their bytes are correct.
+
+**Test.** `tests/simulation/test_missed_fence.py` and `tests/unit/log/test_dropped_epochs.py`.
+
+**Cost.** One field in a fence's answer, and one update of a range per append. Speed was not measured.
