@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from runctl.log.completion import SAMPLE_LIFETIME_S, NodeStatus
-from runctl.model.extents import StorageReplica, count_racks
+from runctl.model.extents import StorageReplica, count_racks, has_shared_row
 from runctl.model.leases import Lease
 from runctl.protocol.storage import Priority
 
@@ -88,6 +88,19 @@ def take_copyset(replicas: Iterable[StorageReplica], replica_count: int) -> list
     return []
 
 
+def take_row_copyset(
+    replicas: Iterable[StorageReplica], replica_count: int, rows_by_rack: Mapping[str, str]
+) -> list[StorageReplica]:
+    """Like `take_copyset`, in distinct power rows too."""
+    chosen: list[StorageReplica] = []
+    for replica in replicas:
+        if not rows_by_rack or not has_shared_row([*chosen, replica], rows_by_rack):
+            chosen.append(replica)
+        if len(chosen) >= replica_count and (copyset := take_copyset(chosen, replica_count)):
+            return copyset
+    return []
+
+
 def find_best_duration(
     replicas: Iterable[StorageReplica], replica_count: int, durations_s: Mapping[str, float]
 ) -> float:
@@ -104,10 +117,12 @@ def choose_copyset(
     completions_s: Mapping[str, float],
     jitter_s: float,
     now: float,
+    rows_by_rack: Mapping[str, str] = {},
 ) -> CopysetChoice:
     """Return the copyset for new batches: the first in the nodeset's order that is not clearly slower than the best.
 
     The controller orders nodesets so that the disks fill evenly, which is why a writer returns to that order.
+    Copies share a power row only if the other rows have no fast node, because a slow one could cost a dump its data.
     """
     candidates = list_admitting_replicas(lease, priority, nodes)
     responsive = [replica for replica in candidates if is_responsive(nodes[replica.node])]
@@ -122,7 +137,8 @@ def choose_copyset(
             kept = [replica for replica in previous.copyset if replica in fast]
     if best_s > jitter_s and (local := _list_relieving_replicas(responsive, nodes, completions_s, best_s, jitter_s)):
         kept = sorted([*local, *kept], key=lambda replica: completions_s[replica.node])
-    copyset = take_copyset([*kept, *fast, *responsive, *candidates], lease.replica_count)
+    copyset = take_row_copyset([*kept, *fast], lease.replica_count, rows_by_rack)
+    copyset = copyset or take_copyset([*kept, *fast, *responsive, *candidates], lease.replica_count)
     if previous and previous.candidates == candidates and set(copyset) == set(previous.copyset):
         return previous
     return CopysetChoice(copyset, candidates, now)
@@ -152,6 +168,7 @@ def select_targets(
     nodes: Mapping[str, NodeStatus],
     synced: Collection[StorageReplica] = (),
     unanswered: Collection[StorageReplica] = (),
+    rows_by_rack: Mapping[str, str] = {},
 ) -> list[StorageReplica]:
     """Return the further replicas that complete a batch's copyset: of responsive nodes if possible, and otherwise any.
 
@@ -159,5 +176,10 @@ def select_targets(
     """
     replicas = [*unanswered, *choice.copyset, *choice.candidates]
     responsive = [replica for replica in replicas if is_responsive(nodes[replica.node])]
-    copyset = take_copyset([*synced, *responsive], replica_count) or take_copyset([*synced, *replicas], replica_count)
+    required_rows = {} if has_shared_row(choice.copyset, rows_by_rack) else rows_by_rack
+    copyset = (
+        take_row_copyset([*synced, *responsive], replica_count, required_rows)
+        or take_copyset([*synced, *responsive], replica_count)
+        or take_copyset([*synced, *replicas], replica_count)
+    )
     return [replica for replica in copyset if replica not in synced and replica not in unanswered]

@@ -73,8 +73,10 @@ class Replicator:
         on_stale_epoch: Callable[[Batch], None],
         on_node_change: Callable[[], None],
         local_nodes: Container[str] = (),
+        rows_by_rack: Mapping[str, str] = {},
     ) -> None:
-        """`local_nodes` has the names of the nodes on this process's server."""
+        """`local_nodes` names the nodes on this process's server. The caller keeps `rows_by_rack` current."""
+        self._rows_by_rack = rows_by_rack
         self._local_nodes = local_nodes
         self._loop = asyncio.get_running_loop()
         self._connections = StandingConnections(network, self._handle_connection_change)
@@ -238,7 +240,9 @@ class Replicator:
     def _select_batch_targets(self, batch: Batch, choice: CopysetChoice, now: float) -> list[StorageReplica]:
         appends = self._pending_by_batch.get(batch, {})
         awaited = [replica for replica, append in appends.items() if not self._is_bypassed(append, choice, now)]
-        targets = select_targets(choice, batch.lease.replica_count, self.nodes, batch.synced_replicas.values(), awaited)
+        targets = select_targets(
+            choice, batch.lease.replica_count, self.nodes, batch.synced_replicas.values(), awaited, self._rows_by_rack
+        )
         return [replica for replica in targets if replica not in appends]
 
     def _is_bypassed(self, append: PendingAppend, choice: CopysetChoice, now: float) -> bool:
@@ -281,7 +285,14 @@ class Replicator:
         completions_s, jitter_s = self._estimate_completions(now), self.jitter.min_allowance_s
         for key, batch in {(batch.lease.nodeset, batch.priority): batch for batch in batches}.items():
             self._choices[key] = choose_copyset(
-                self._choices.get(key), batch.lease, batch.priority, self.nodes, completions_s, jitter_s, now
+                self._choices.get(key),
+                batch.lease,
+                batch.priority,
+                self.nodes,
+                completions_s,
+                jitter_s,
+                now,
+                self._rows_by_rack,
             )
 
     def _list_awaited_ranges(self) -> set[tuple[LogWriter, TickRange]]:

@@ -1,6 +1,6 @@
 """Extents: where consecutive saved fragments of one log are stored."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -27,6 +27,11 @@ class Extent(Struct, frozen=True, array_like=True, order=True, gc=False):
 
 def count_racks(replicas: Iterable[StorageReplica]) -> int:
     return len({replica.rack for replica in replicas})
+
+
+def has_shared_row(replicas: Iterable[StorageReplica], rows_by_rack: Mapping[str, str]) -> bool:
+    rows = [rows_by_rack[replica.rack] for replica in replicas if replica.rack in rows_by_rack]
+    return len(set(rows)) < len(rows)
 
 
 def list_extent_ranges(extents: Iterable[Extent]) -> list[TickRange]:

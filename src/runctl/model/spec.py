@@ -293,6 +293,11 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         }
 
     @cached_property
+    def rows_by_rack(self) -> dict[str, str]:
+        """The power row of each rack that has one."""
+        return {server.rack: server.row for server in self.servers if server.row}
+
+    @cached_property
     def dump_reserve_bytes(self) -> int:
         """What each storage node keeps free for two dumps. With several cells, use the result of `select_cell`."""
         return self.compute_dump_reserve(self.list_nodes(NodeKind.STORAGE))

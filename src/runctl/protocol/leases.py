@@ -38,6 +38,7 @@ class Assignment(Message):
     grid_ticks: int
     # The process's share of its server's `slot_capacity`: the most slots that it may save at once, in all roles.
     slot_capacity: int
+    rows_by_rack: dict[str, str] = {}
 
 
 class CaptureState(StrEnum):

@@ -66,7 +66,9 @@ class Readout:
         self._cells = CellLinks(context, self._link, router)
         self._multiplexer = CellMultiplexer(self._cells, self.slots.peers, self._set_assignment)
         self._proxy_client = ProxyClient(context, self.slots, self._multiplexer.has_controller)
-        self._proxy_service = ProxyService(context.network, self.slots.scheduler, self._create_frontend)
+        self._proxy_service = ProxyService(
+            context.network, self.slots.scheduler, self._create_frontend, self.slots.rows_by_rack
+        )
         router.add(Assignment, self._multiplexer.set_assignment)
         add_probe_handlers(router, context)
 

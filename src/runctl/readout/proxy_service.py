@@ -5,7 +5,7 @@ that writer which are still in the network.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from weakref import WeakSet
 
 from runctl.frontend.client import FrontendClient
@@ -35,14 +35,20 @@ class ProxyService:
     """Call `run` in a task."""
 
     def __init__(
-        self, network: Network, scheduler: ReadScheduler, create_frontend: Callable[[Address], FrontendClient]
+        self,
+        network: Network,
+        scheduler: ReadScheduler,
+        create_frontend: Callable[[Address], FrontendClient],
+        rows_by_rack: Mapping[str, str],
     ) -> None:
         self._scheduler = scheduler
         self._create_frontend = create_frontend
         self._loop = asyncio.get_running_loop()
         self._changed, self._transfer_started = Broadcast(), Signal()
         # It is not the process's own, whose window and estimates another slot's slow nodeset must not affect.
-        self._replicator = Replicator(network, self._changed.notify, self._discard_queue, self._changed.notify)
+        self._replicator = Replicator(
+            network, self._changed.notify, self._discard_queue, self._changed.notify, rows_by_rack=rows_by_rack
+        )
         self._writers: list[LogWriter] = []
         self._stale_writers: WeakSet[LogWriter] = WeakSet()
         self._addresses: dict[str, Address] = {}

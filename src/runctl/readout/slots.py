@@ -47,8 +47,14 @@ class CaptureSet:
         self._loop = asyncio.get_running_loop()
         self._trace = SaveTrace(f"{context.node.name}-{context.incarnation}")
         local_nodes = {node.name for node in iterate_server_nodes(context.node.server)}
+        self.rows_by_rack: dict[str, str] = {}
         self._replicator = Replicator(
-            context.network, self._handle_save, self._handle_stale_epoch, self.refresh_states, local_nodes
+            context.network,
+            self._handle_save,
+            self._handle_stale_epoch,
+            self.refresh_states,
+            local_nodes,
+            self.rows_by_rack,
         )
         self._addresses: dict[str, Address] = {}
         self._captures_by_peer: dict[str, list[SlotCapture]] = {}
@@ -91,6 +97,8 @@ class CaptureSet:
 
     def set_desired_state(self, assignment: Assignment, schedule: Schedule) -> None:
         self._addresses |= assignment.addresses
+        self.rows_by_rack.clear()
+        self.rows_by_rack.update(assignment.rows_by_rack)
         self._replicator.jitter.min_allowance_s = self._link.timing.jitter_s
         self.scheduler.slot_capacity, self.scheduler.grid_ticks = assignment.slot_capacity, assignment.grid_ticks
         for slot in assignment.slots:

@@ -26,6 +26,7 @@ from runctl.controller.cell.slots.moves import MoveService
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.requests import RequestIndex
 from runctl.controller.cell.slots.settlement import SettlementMonitor
+from runctl.controller.cell.slots.shared_rows import SharedRowMonitor
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.slots.writers import WriterMonitor
 from runctl.controller.cell.storage.repair import RepairReconciler
@@ -181,7 +182,9 @@ class CellTerm(ActiveTerm):
         hazards = CellDrainHazards(self.store, membership, table, progress, loans)
         self._drain_blocker_sources.append(hazards.list_drain_blockers)
         self.router.add(GetDrainCapacity, hazards.assess_capacity)
-        return [leases, logs, loans]
+        shared_rows = SharedRowMonitor(table, progress, membership, lambda: self.store.directives)
+        self._condition_sources.append(shared_rows.list_conditions)
+        return [leases, logs, loans, shared_rows]
 
     def _create_repair_reconciler(self, archive: ArchivePlanner) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots

@@ -124,7 +124,8 @@ class AssignmentPublisher:
         names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
         addresses = {name: spec.nodes_by_name[name].address for name in names if name in spec.nodes_by_name}
         slot_capacity = compute_slot_capacity(member.node)
-        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks, slot_capacity)
+        rows = self._membership.cluster_spec.rows_by_rack
+        return Assignment(slots, addresses, to_ticks(spec.ring_depth_s), spec.grid_ticks, slot_capacity, rows)
 
     def _describe_slot(self, spec: SlotSpec) -> AssignedSlot:
         slot, valid_leases = spec.slot, self._table.get_record(spec.slot).list_valid_leases()

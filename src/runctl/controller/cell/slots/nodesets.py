@@ -2,7 +2,7 @@
 
 A nodeset has `replica_count` + SPARE_NODE_COUNT nodes in distinct racks that take dumps, as far as the cluster has
 them. If some of them have no space for runs, it also lists nodes that do. Run data thus converges on the last nodes
-with space, while dumps stay spread over all. A slow node is replaced only if the nodeset has no spare without it.
+with space, while dumps stay spread over all. A slow node is replaced only if it is needed as a spare, or for its row.
 """
 
 from collections import Counter, defaultdict
@@ -106,12 +106,13 @@ class NodesetSelector:
             chosen.append(best)
         return chosen
 
-    def _count_fast_racks(self, nodes: Sequence[StorageNode]) -> Iterator[int]:
-        """Count the racks that take dumps, and runs, below each latency class, up to a copyset and one spare."""
+    def _count_fast_domains(self, nodes: Sequence[StorageNode]) -> Iterator[int]:
+        """Count the racks and rows that take dumps, and runs, below each latency class, up to what a writer needs."""
         for priority in (Priority.DUMP, Priority.RUN):
             for limit in (LatencyClass.STALLING, LatencyClass.SLOW):
-                racks = {node.rack for node in nodes if node.min_priority <= priority and node.latency_class < limit}
-                yield min(len(racks), self.replica_count + 1)
+                fast = [node for node in nodes if node.min_priority <= priority and node.latency_class < limit]
+                yield min(len({node.rack for node in fast}), self.replica_count + 1)
+                yield min(len({node.row or node.rack for node in fast}), self.replica_count)
 
     def _rate_nodeset(self, nodeset: Nodeset) -> tuple[int, ...]:
         """Higher is better. A node that has just gone silent still counts, unless no copyset works without it."""
@@ -134,7 +135,7 @@ class NodesetSelector:
             has_needless_node = dead_count > 0 and len(domain_sets[0]) > self.replica_count
             self._ratings[nodeset] = (
                 min(len({node.rack for node in working}), self.replica_count),
-                *self._count_fast_racks(staying),
+                *self._count_fast_domains(staying),
                 *(min(len(domains), self._size) for domains in domain_sets),
                 -sum(node.is_draining for node in nodes),
                 not has_needless_node,

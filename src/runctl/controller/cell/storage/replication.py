@@ -71,7 +71,9 @@ class Replication:
 
     @property
     def is_copy_missing(self) -> bool:
-        return len(self.intact_copies) < self.replica_count
+        """Copies in one failure domain count once."""
+        domains = {get_failure_domain(copy.node, self.separates_rows) for copy in self.intact_copies if copy.node}
+        return len(domains) < self.replica_count
 
     @property
     def is_replicated(self) -> bool:
