@@ -18,13 +18,19 @@ from runctl.controller.cell.slots.eviction import DurationTracker
 from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.placement import Candidate, SlotLoad, list_included_loads, place_slots
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import StorageNode, can_receive_copies, list_storage_nodes
+from runctl.controller.servers.storage_nodes import (
+    StorageNode,
+    can_receive_copies,
+    count_writable_domains,
+    list_storage_nodes,
+)
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import LOANS, SPEC
 from runctl.etcd.store import STORE_RETRY_INTERVAL_S, Outcome, Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import CellId, NodeKind, SlotId
 from runctl.model.loans import Borrower, CapacityShare, Loans, set_borrower
+from runctl.model.spec import ClusterSpec
 from runctl.node.signals import Signal
 
 # Each cell answers a request this much later than the previous one, so that they seldom race for it.
@@ -43,6 +49,10 @@ def _fill_processes(processes: Mapping[str, Candidate], loads: Sequence[SlotLoad
         if load.slot in placement:
             processes[placement[load.slot]].slot_loads.append(load)
     return placement
+
+
+def _list_storage_rows(spec: ClusterSpec) -> set[str]:
+    return {node.server.row or node.server.rack for node in spec.list_nodes(NodeKind.STORAGE)}
 
 
 class Forecast(NamedTuple):
@@ -143,6 +153,21 @@ class LoanReconciler:
     def _list_writable_nodes(self) -> list[StorageNode]:
         return list(filter(can_receive_copies, list_storage_nodes(self._membership, self._store.directives)))
 
+    def _build_storage_request(self, nodes: list[StorageNode]) -> tuple[str, ...] | None:
+        """Return `Borrower.storage_racks` for the case that the cell can write only to `nodes`."""
+        if not self._needs_storage():
+            return None
+        cluster_spec, home_spec = self._membership.cluster_spec, self._membership.home_spec
+        racks, rows = {node.rack for node in nodes}, {node.row for node in nodes}
+        # With one rack to spare, the writers bypass the next failure without waiting for a loan.
+        if len(racks) <= cluster_spec.replica_count:
+            return tuple(sorted(racks))
+        # If a row of the cell's own has lost power, the other cells' nodes in it have too.
+        lacks_row = count_writable_domains(nodes, separates_rows=True) < cluster_spec.replica_count
+        if lacks_row and _list_storage_rows(home_spec) != _list_storage_rows(cluster_spec):
+            return tuple(sorted(racks.union(rack for rack, row in cluster_spec.rows_by_rack.items() if row in rows)))
+        return None
+
     def _plan_borrowing(self, borrower: Borrower) -> Borrower:
         """Return the cell's entry with its present request, and without what it has not needed for a while."""
         membership, timing = self._membership, self._membership.timing
@@ -156,18 +181,15 @@ class LoanReconciler:
         }
         surplus_nodes = [node for node, share in borrower.shares.items() if used_shares[node] != share]
         storage_nodes = self._list_writable_nodes()
-        racks = {node.rack for node in storage_nodes}
-        home_racks = {node.rack for node in storage_nodes if node.name in membership.home_spec.nodes_by_name}
-        # With one rack to spare, the writers bypass the next failure without waiting for a loan.
-        min_rack_count = membership.spec.replica_count + 1 if self._needs_storage() else 0
-        if len(home_racks) >= min_rack_count:
+        home_nodes = [node for node in storage_nodes if node.name in membership.home_spec.nodes_by_name]
+        if self._build_storage_request(home_nodes) is None:
             surplus_nodes += borrower.storage_nodes
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
         returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
         shares = borrower.shares | {node: share for node, share in used_shares.items() if node in returned}
         return Borrower(
             unplaced_slots=forecast.unplaced_slots,
-            storage_racks=None if len(racks) >= min_rack_count else tuple(sorted(racks)),
+            storage_racks=self._build_storage_request(storage_nodes),
             shares={node: share for node, share in shares.items() if share.slot_count},
             storage_nodes=tuple(node for node in borrower.storage_nodes if node not in returned),
         )
