@@ -8,6 +8,7 @@ from runctl.etcd.store import (
     DEFAULT_TIMEOUT_S,
     Entry,
     Outcome,
+    RangeChanges,
     Snapshot,
     StoreUnavailableError,
     TransactionResult,
@@ -47,6 +48,12 @@ class MemoryStore:
             return [self.entries[key] for part in key_ranges for key in sorted(filter(part.contains_key, self.entries))]
 
         return await self._read(list_entries, timeout_s)
+
+    async def get_changes(self, key_range, after_revision, timeout_s=DEFAULT_TIMEOUT_S):
+        entries, revision = await self._read(
+            lambda: [self.entries[key] for key in sorted(filter(key_range.contains_key, self.entries))], timeout_s
+        )
+        return RangeChanges([entry for entry in entries if entry.revision > after_revision], len(entries), revision)
 
     async def commit(self, transaction, timeout_s=DEFAULT_TIMEOUT_S):
         if not await self._deliver_request(timeout_s):

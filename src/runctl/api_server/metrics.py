@@ -8,7 +8,6 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from runctl.api.schemas.status import ClusterStatus
-from runctl.model.control import DumpRecord, RunRecord
 from runctl.model.followers import derive_lag_limit_s
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
@@ -21,7 +20,6 @@ from runctl.protocol.leases import CaptureState
 from runctl.protocol.maintenance import DiskStatus
 from runctl.protocol.processes import ProcessState, ProcessStatus
 from runctl.protocol.queries import ServerState, ServerStatus, SlotStatus
-from runctl.runs.accounting import CaptureSnapshot
 from runctl.runs.live_time_records import compute_live_time
 
 
@@ -86,15 +84,12 @@ class MetricSet:
             ((partition.name, partition.run_number) for partition in status.partitions if status.is_store_available),
         )
 
-    def add_losses(self, runs: Sequence[RunRecord], dumps: Sequence[DumpRecord], snapshot: CaptureSnapshot) -> None:
+    def add_losses(self, run_totals: Sequence[Counter[GapReason]], dump_totals: Sequence[Counter[GapReason]]) -> None:
         """Every series starts at 0, because Prometheus sees no increase in the first sample of a series."""
         description = "The requested detector time that was lost, summed over slots and streams."
         family = CounterMetricFamily("runctl_lost_slot_seconds", description, labels=["kind", "reason"])
-        for kind, records in (("run", runs), ("dump", dumps)):
-            tick_counts: Counter[GapReason] = Counter()
-            for record in records:
-                for _, _, gap in snapshot.iterate_missing(record):
-                    tick_counts[gap.reason] += gap.end_tick - gap.start_tick
+        for kind, totals in (("run", run_totals), ("dump", dump_totals)):
+            tick_counts = sum(filter(None, totals), Counter[GapReason]())
             for reason in GapReason:
                 if reason.is_loss:
                     family.add_metric([kind, reason], to_seconds(tick_counts[reason]))

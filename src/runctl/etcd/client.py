@@ -35,6 +35,7 @@ from runctl.etcd.store import (
     Entry,
     KeyRange,
     Outcome,
+    RangeChanges,
     Snapshot,
     StoreUnavailableError,
     Transaction,
@@ -106,6 +107,16 @@ class EtcdStore:
         for key_range in key_ranges:
             entries += (await self._read_range(key_range, revision, timeout_s)).entries
         return Snapshot(entries, revision)
+
+    async def get_changes(
+        self, key_range: KeyRange, after_revision: int, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> RangeChanges:
+        revision = (await self.get_keys([], timeout_s)).revision
+        request: MessageFields = {"key": key_range.start_key.encode(), "range_end": key_range.end_key.encode()}
+        request |= {"revision": revision, "serializable": True}
+        request |= {"min_mod_revision": after_revision + 1, "limit": PAGE_KEY_COUNT}
+        response = await self.call("KV/Range", request, RangeResponse, timeout_s)
+        return RangeChanges(None if response.more else list(map(parse_entry, response.kvs)), response.count, revision)
 
     async def _read_range(
         self, key_range: KeyRange, revision: int, timeout_s: float, limit: int = 0, descending: bool = False

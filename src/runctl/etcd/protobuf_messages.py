@@ -37,7 +37,7 @@ _SCHEMA: dict[str, dict[str, tuple[int, str]]] = {
         "request_txn": (4, "TxnRequest"),
     },
     "TxnRequest": {"compare": (1, "Compare*"), "success": (2, "Operation*"), "failure": (3, "Operation*")},
-    "RangeResponse": {"kvs": (2, "KeyValue*"), "more": (3, "bool")},
+    "RangeResponse": {"kvs": (2, "KeyValue*"), "more": (3, "bool"), "count": (4, "int")},
     "OperationResponse": {"response_range": (1, "RangeResponse"), "response_txn": (4, "TxnResponse")},
     "TxnResponse": {"header": (1, "Header"), "succeeded": (2, "bool"), "responses": (3, "OperationResponse*")},
     "StatusRequest": {},

@@ -58,6 +58,7 @@ class KeyValue(Struct, gc=False):
 class RangeResponse(Response):
     kvs: list[KeyValue] = []
     more: bool = False
+    count: int = 0
 
 
 class OperationResponse(Struct):

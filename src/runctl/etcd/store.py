@@ -48,6 +48,14 @@ class Snapshot(NamedTuple):
     revision: int
 
 
+class RangeChanges(NamedTuple):
+    # The keys that were written after a given revision, or None if they exceed one page.
+    entries: list[Entry] | None
+    # The number of all keys in the range, which shows whether any was deleted.
+    key_count: int
+    revision: int
+
+
 class Transaction(Struct, frozen=True):
     """`compares` maps keys to their expected revisions.
 
@@ -91,6 +99,11 @@ class Store(Protocol):
 
     async def get_ranges(self, key_ranges: Sequence[KeyRange], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
         """Read the keys of all `key_ranges` at one revision."""
+
+    async def get_changes(
+        self, key_range: KeyRange, after_revision: int, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> RangeChanges:
+        """Read what has changed in `key_range` after `after_revision`, linearizably and at one revision."""
 
     async def commit(self, transaction: Transaction, timeout_s: float = DEFAULT_TIMEOUT_S) -> TransactionResult:
         """Apply `transaction` at most once. An unreachable store gives UNKNOWN, not an exception."""

@@ -137,3 +137,15 @@ def test_invalid_transaction_is_rejected(run_scenario, build_transaction, messag
         with pytest.raises(ValueError, match=message):
             await store.commit(build_transaction())
         assert await read_value(store, "key") is None
+
+
+def test_changes_have_the_later_writes_and_the_count_of_all_keys(run_scenario):
+    @run_scenario
+    async def check_changes(store, prefix):
+        keys = [f"{prefix}{index:05d}" for index in range(PAGE_KEY_COUNT + 5)]
+        first = await store.commit(Transaction({}, dict.fromkeys(keys, b"old")), WAIT_TIMEOUT_S)
+        second = await store.commit(Transaction({}, {keys[-1]: b"new"}, [keys[0]]), WAIT_TIMEOUT_S)
+        changes = await store.get_changes(build_prefix_range(prefix), first.revision, WAIT_TIMEOUT_S)
+        assert changes[:2] == ([Entry(keys[-1], b"new", second.revision)], len(keys) - 1)
+        later = await store.get_changes(build_prefix_range(prefix), changes.revision, WAIT_TIMEOUT_S)
+        assert later[:2] == ([], len(keys) - 1)

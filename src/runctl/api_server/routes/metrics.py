@@ -9,9 +9,12 @@ from msgspec.structs import replace
 
 from runctl.api_server.auth import Viewer
 from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.api_server.live_time import read_recent_segments
+from runctl.api_server.loss_cache import LossCache
+from runctl.api_server.loss_totals import LossTotals
 from runctl.api_server.metrics import MetricSet
-from runctl.api_server.run_registry import RunRegistry, read_snapshot
+from runctl.api_server.run_registry import RunRegistry
 from runctl.api_server.slot_statuses import fetch_slot_statuses
 from runctl.api_server.status_cache import StatusCache
 from runctl.etcd.replica_tables import REPLICA_ALARMS, parse_replica_key
@@ -24,6 +27,7 @@ from runctl.protocol.queries import GetServers
 from runctl.transport.errors import TransportError
 
 router = APIRouter()
+SERVICES = [LossCache]
 
 _MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -49,9 +53,10 @@ async def get_metrics(context: Context, _: Viewer) -> Response:
             # A settled record has only the losses in the index, so the counter does not fall without a controller.
             runs = [replace(run, is_settled=True) for run in await registry.list_runs()]
             dumps = [replace(dump, is_settled=True) for dump in await registry.list_dumps()]
-            snapshot = await read_snapshot(context, [])
-            await asyncio.to_thread(metrics.add_losses, runs, dumps, snapshot)
-            metrics.add_live_time(await read_recent_segments(context, snapshot.present_tick))
+            totals = await context.get_service(LossTotals).count_lost_ticks([*runs, *dumps])
+            metrics.add_losses(totals[: len(runs)], totals[len(runs) :])
+            present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
+            metrics.add_live_time(await read_recent_segments(context, present_tick))
             if processes is not None:
                 metrics.add_feeds(context.spec, processes, await _read_replica_alarms(context))
     return Response(await asyncio.to_thread(metrics.encode), media_type=_MEDIA_TYPE)
