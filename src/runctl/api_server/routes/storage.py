@@ -13,6 +13,7 @@ from runctl.api_server.commands import Decision, ResponseT, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.locks import check_all_control_locks
 from runctl.etcd.keys import DIRECTIVES
+from runctl.etcd.process_tables import RESTART
 from runctl.model.directives import Directives
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.capacity import GetMargins
@@ -79,12 +80,26 @@ async def drain_server(context: Context, principal: Operator, request: ServerReq
             server=server, state=DrainState.DRAINING if server in old.draining_servers else DrainState.PENDING
         )
         if server in other_servers:
-            return Decision(response)
+            return await _decide_repeated_drain(context, response, request.reason, revision)
         await _check_with_controller(context, CheckDrain(server, other_servers))
         new = replace(old, pending_drains=(*old.pending_drains, server))
         return _build_decision(response, f"requested a drain of server {server}", request, new, revision)
 
     return await commit_command(context, principal, "drain_requested", request, DrainInfo, decide_drain)
+
+
+async def _decide_repeated_drain(
+    context: ApiContext, drain: DrainInfo, reason: str, revision: int
+) -> Decision[DrainInfo]:
+    """Take over a drain that a rolling reboot has requested, because the reboot would undo it."""
+    restart, restart_revision = await context.read_record(RESTART)
+    compares = {DIRECTIVES.build_key(): revision, RESTART.build_key(): restart_revision}
+    if restart is None or restart.state != "running" or drain.server not in restart.drained_servers:
+        return Decision(drain, compares=compares)
+    restart = replace(restart, drained_servers=tuple(name for name in restart.drained_servers if name != drain.server))
+    message = f"requested a drain of server {drain.server}, which now outlasts the rolling reboot"
+    message += f": {reason}" if reason else ""
+    return Decision(drain, message, compares, {RESTART.build_key(): RESTART.encode(restart)})
 
 
 @router.post("/servers/undrain")
