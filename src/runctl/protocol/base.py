@@ -14,6 +14,8 @@ MESSAGE_TYPES: dict[int, type["Message"]] = {}
 
 class Message(Struct):
     type_code: ClassVar[int]
+    # Whether the message can hold secrets, so that its frames are encrypted.
+    is_confidential: ClassVar[bool] = False
 
     def __init_subclass__(cls) -> None:
         super().__init_subclass__()

@@ -1,6 +1,7 @@
 """Messages about the processes that agents supervise."""
 
 from enum import StrEnum
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -73,6 +74,7 @@ class SpecVersion(Message):
 
 
 class PackedSpec(Message):
+    is_confidential: ClassVar[bool] = True
     data: bytes
 
 
@@ -89,6 +91,7 @@ class GetCachedSpec(Request[PackedSpec]):
 class ReplicaAssignment(Message):
     """Every replica of one server. The agent stops any replica that is not listed with the same epoch."""
 
+    is_confidential: ClassVar[bool] = True
     replicas: list[ReplicaRecord]
 
 

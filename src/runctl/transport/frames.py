@@ -1,7 +1,8 @@
 """The frame format: prefix, MAC, header, body.
 
 The MAC covers the frame's sequence number, prefix and header, so frames cannot be forged, replayed or reordered.
-The body holds only chunk data, which the checksums in the header cover.
+The body holds only chunk data, which the checksums in the header cover. The header of a confidential message is
+encrypted before its MAC is computed.
 """
 
 import hashlib
@@ -12,6 +13,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from runctl.protocol.base import MESSAGE_TYPES
 from runctl.transport.buffers import BULK_BYTES, acquire_buffer
 from runctl.transport.errors import FrameError
 
@@ -46,12 +48,25 @@ def compute_mac(key: bytes, content: bytes) -> bytes:
     return start_mac(key, content).digest()
 
 
+def _is_confidential(type_code: int) -> bool:
+    return type_code in MESSAGE_TYPES and MESSAGE_TYPES[type_code].is_confidential
+
+
 class FrameAuthenticator:
     """The MACs of one direction of a connection."""
 
     def __init__(self, key: bytes) -> None:
         self._keyed_mac = start_mac(key)
+        self._cipher_key = hmac.digest(key, b"header encryption", hashlib.sha256)
         self._sequence = 0
+
+    def _apply_cipher(self, sequence: int, header: bytes | memoryview) -> bytes:
+        """Encrypt or decrypt with AES-256-CTR. Each frame has its own range of 2^64 counter blocks."""
+        # Readout and storage processes exchange no confidential message, and need not load the library.
+        from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
+
+        cipher = Cipher(algorithms.AES(self._cipher_key), modes.CTR(sequence.to_bytes(8) + bytes(8)))
+        return cipher.encryptor().update(header)
 
     def _compute_next_mac(self, prefix: bytes | memoryview, header: bytes | memoryview) -> bytes:
         mac = self._keyed_mac.copy()
@@ -67,6 +82,8 @@ class FrameWriter(FrameAuthenticator):
         body_size = sum(map(len, buffers)) if buffers else 0
         if len(header) + body_size > MAX_FRAME_BYTES:
             raise FrameError(f"frame size={len(header) + body_size} exceeds the limit of {MAX_FRAME_BYTES} bytes")
+        if _is_confidential(type_code):
+            header = self._apply_cipher(self._sequence, header)
         prefix = PREFIX.pack(len(header), body_size, type_code, call_id, kind)
         return [prefix + self._compute_next_mac(prefix, header) + header, *buffers]
 
@@ -127,4 +144,6 @@ class FrameReader(FrameAuthenticator):
             self._compute_next_mac(data[: PREFIX.size], header), data[PREFIX.size : HEADER_OFFSET]
         ):
             raise FrameError(f"frame sequence={self._sequence - 1} has a wrong MAC")
+        if _is_confidential(type_code):
+            header = memoryview(self._apply_cipher(self._sequence - 1, header))
         return Frame(kind, call_id, type_code, header, data[body_offset:])

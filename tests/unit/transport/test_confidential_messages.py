@@ -22,6 +22,7 @@ def list_types_with_process_specs():
 def test_messages_with_process_specs_are_unreadable_on_the_wire():
     writer, reader = FrameWriter(bytes(32)), FrameReader(bytes(32))
     message_types = [PackedSpec, PackedSpec, *list_types_with_process_specs()]
+    list(reader.parse_frames(memoryview(b"".join(writer.build_frame(FrameKind.PING, 0, 0, b"", [])))))
     ciphertexts = set()
     for message_type in message_types:
         data = b"".join(writer.build_frame(FrameKind.REPLY, 1, message_type.type_code, SECRET, []))
