@@ -8,7 +8,7 @@ when an archiver next reconnects.
 **Cause.** A copy counts as intact until a read fails, and the scrub needs 58 days for 100 TB. A drain, and the return of a replaced archiver, delete in the same way.
 
 **Fix.** The controller first has the archivers read the copies that stay, at their rate limit. It deletes only once each has reported a matching SHA-256 in its
-current session. An archiver of an earlier release never reports that, so nothing is deleted until it is upgraded.
+current session.
 A change of `replica_count` now also applies to existing files at once. A rise had added no copies until a reconnection.
 
 **Test.** `test_lower_replica_count_keeps_an_intact_copy`, in `tests/cluster/archive/test_archiver_removal.py`.

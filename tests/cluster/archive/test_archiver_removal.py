@@ -52,18 +52,30 @@ def test_silent_archiver_can_be_removed_only_once_it_is_declared_lost(start_clus
     assert client.verify_data(DataSelection(run=run.number)).ok
 
 
-def test_lower_replica_count_keeps_an_intact_copy(start_cluster):
-    cluster = start_cluster("small", {"processes": []})
+def archive_run_with_decayed_copy(cluster):
+    """Return a file and the paths of its copies. The first is damaged, and has its original modification time."""
     cluster.client.start_run()
     [file, *_] = wait_until_archived(cluster, cluster.client.stop_run().stop_tick)
     wait_until_trimmed(cluster)
-    # The first archiver's copy is the one that stays. Decay changes no modification time.
     paths = sorted(Path(copy.path) for copy in file.copies)
     decayed_path, status = paths[0].with_name("decayed"), paths[0].stat()
     decayed_path.write_bytes(bytes(file.size_bytes))
     os.utime(decayed_path, ns=(status.st_atime_ns, status.st_mtime_ns))
     decayed_path.replace(paths[0])
+    return file, paths
 
+
+def test_drained_archiver_leaves_an_intact_copy(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    file, paths = archive_run_with_decayed_copy(cluster)
+    cluster.client.drain_server("surface-s2")
+    wait_until(lambda: cluster.client.get_drain("surface-s2").can_reboot, 60)
+    assert has_checksum(paths[0], file.sha256)
+
+
+def test_lower_replica_count_keeps_an_intact_copy(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    file, paths = archive_run_with_decayed_copy(cluster)
     cluster.apply_config(cluster.read_config() | {"replica_count": 1})
     wait_until(lambda: len(list_surface_paths(cluster, f"{file.name}*")) == 1)
     assert has_checksum(paths[1], file.sha256)

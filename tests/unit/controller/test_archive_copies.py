@@ -202,7 +202,7 @@ async def test_drain_waits_while_only_draining_servers_hold_a_trimmed_file():
     await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
     surface.trim_file(FILE)
     await surface.commit_directives(Directives(draining_servers=("a",)))
-    assert list(list_blockers("a")) == []
+    assert list(list_blockers("a")) == ["it waits for 2 checked copies of 1 archive file on other archivers"]
     await surface.commit_directives(Directives(draining_servers=("a", "b")))
     assert list(list_blockers("a")) == ["it holds the only copy of 1 archive file"]
 

@@ -1,7 +1,12 @@
 """An archiver counts as drained only on evidence that it holds no file's only copy."""
 
+import pytest
+
+from runctl.etcd.process_tables import RESTART
+from runctl.etcd.store import Transaction
 from runctl.model.directives import Directives
 from runctl.model.gaps import GapReason
+from runctl.model.processes import RestartRecord
 from runctl.protocol.archive import CopyState, FileCopy
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
@@ -66,3 +71,27 @@ async def test_archiver_that_is_declared_lost_holds_nothing():
     await surface.report_copies(FILE, None, None)
     assert not list(surface.reconciler.list_drain_blockers("a"))
     assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+
+
+@pytest.mark.parametrize("servers", [("a",), ("a", "c")])
+@run_in_loop
+async def test_drain_waits_for_checked_copies_on_the_archivers_that_stay(servers):
+    surface = await create_surface_with_trimmed_file()
+    assert await drain_servers(surface, *servers)
+    await surface.report_copies(FILE, *[CopyState.PUBLISHED] * 3)
+    for view in surface.views:
+        if not view.is_draining:
+            assert await drain_servers(surface, *servers)
+            view.verified_names, view.verify_names = view.verify_names, set()
+    assert not await drain_servers(surface, *servers)
+
+
+@run_in_loop
+async def test_rolling_reboot_needs_only_one_other_copy():
+    surface = await create_surface_with_trimmed_file()
+    record = RestartRecord(
+        operator="admin", start_time=0.0, rack_count=1, remaining_racks=("r",), drained_servers=("a",)
+    )
+    await surface.store.commit(Transaction({}, {RESTART.prefix: RESTART.encode(record)}))
+    assert not await drain_servers(surface, "a")
+    assert await drain_servers(surface, "a", "b")

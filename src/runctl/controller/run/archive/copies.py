@@ -17,6 +17,7 @@ from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import TRIMS, parse_log_key
+from runctl.etcd.process_tables import RESTART
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.formatting import format_count
@@ -112,14 +113,41 @@ class CopyReconciler:
             elif count := self._count_required_copies(view):
                 copies = f"the only copy of {format_count(count, 'archive file')}"
                 yield f"it holds {copies}" if view.is_current else f"it may hold {copies}{remedy}"
+            elif count := self._count_unevacuated_files(view):
+                copies = format_count(self._count_expected_copies(), "checked copy", "checked copies")
+                yield f"it waits for {copies} of {format_count(count, 'archive file')} on other archivers"
 
-    def _count_required_copies(self, view: ArchiverView) -> int:
+    def _is_leaving(self, view: ArchiverView) -> bool:
+        """An operator's drain may precede a removal. A server that `runctl reboot` drains returns with its files."""
+        restart = self._store.mirror.get_view(RESTART).get()
+        return not (restart and view.member.node.server.name in restart.drained_servers)
+
+    def _count_expected_copies(self) -> int:
+        servers = {member.node.server.name for member in self._pool.list_members()}
+        remaining_count = len(servers.difference(self._store.directives.draining_servers))
+        return min(self._membership.spec.replica_count, remaining_count)
+
+    def _count_unevacuated_files(self, view: ArchiverView) -> int:
+        """An inventory lists a copy that has decayed since its last scrub, so only a copy that was just read counts."""
+        remaining, expected_count = self._list_remaining_views(), self._count_expected_copies()
+        files = (self._catalogue.files.get(name, copy.file) for name, copy in view.copies.items())
+        return sum(
+            sum(other.has_intact_copy(file) and file.name in other.verified_names for other in remaining)
+            < expected_count
+            for file in (files if self._is_leaving(view) else ())
+            if file.state is FileState.STORED
+        )
+
+    def _list_remaining_views(self) -> list[ArchiverView]:
         draining_servers = self._store.directives.draining_servers
-        remaining = [
+        return [
             other
             for other in self._pool.views.values()
             if other.is_current and other.member.node.server.name not in draining_servers
         ]
+
+    def _count_required_copies(self, view: ArchiverView) -> int:
+        remaining = self._list_remaining_views()
 
         def is_required(file: ArchiveFile) -> bool:
             if file.state is not FileState.STORED or any(other.has_intact_copy(file) for other in remaining):
@@ -174,8 +202,12 @@ class CopyReconciler:
         if len(current) >= replica_count and sum(view.is_current for view in holders) > replica_count:
             self._delete_surplus_copies(file.name, holders, _order_by_rack_diversity(current)[:replica_count])
             return False
+        is_evacuating = any(view.is_draining and self._is_leaving(view) for view in holders)
         for view in holders:
-            view.cancel_verification(file.name)
+            if not is_evacuating:
+                view.cancel_verification(file.name)
+            elif view in current and file.name not in view.verified_names:
+                view.verify_names.add(file.name)
         if len(current) >= replica_count:
             return False
         self._catalogue.unsettled_names.add(file.name)
