@@ -9,7 +9,7 @@
 
 **Fix.** Only a complete read with another SHA-256 renames a copy. After any other error the copy keeps its name and is checked again, with at most a
 tenth of the time spent on checks that fail. Meanwhile it does not count as intact, so a bad sector still causes a repair and allows no trim.
-Damaged copies are checked when they change, at each start and daily, which also recovers those that 0.3.0 renamed wrongly.
+Damaged copies are checked when they change, at each start and in each pass of the scrub, which also recovers those that 0.3.0 renamed wrongly.
 A file whose copies are merely unreadable raises `archive_copy_unreadable`, which advises against a release.
 
 **Test.** The first four of `tests/unit/archive/test_scrub.py`.

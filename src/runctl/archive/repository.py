@@ -166,6 +166,16 @@ class FileRepository:
         elif self.read_errors.pop(name, None):
             self.changed_names.add(name)
         self.verified_modification_times[name] = modification_time
+        # This only orders the scrub, so its failure says nothing about the copy.
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(os.utime, self._get_manifest_path(name))
+
+    def read_check_time(self, name: str) -> int:
+        """Return when the copy was last checked, which is its manifest's modification time, or 0."""
+        try:
+            return self._get_manifest_path(name).stat().st_mtime_ns
+        except OSError:
+            return 0
 
     def forget_vanished_copy(self, name: str) -> None:
         if self.get_published_file(name) is None or name in self.read_errors:

@@ -71,7 +71,12 @@ class Scrubber:
         limiter, copies = RateLimiter(_SCRUB_BYTES_PER_S), self._repository.copies
         while True:
             # Damaged copies come first: a read can be wrong once, and runctl 0.3.0 renamed a copy after any error.
-            for name in sorted(copies, key=lambda name: copies[name].state is not CopyState.DAMAGED):
+            damaged_names = {name for name, copy in copies.items() if copy.state is CopyState.DAMAGED}
+            # A pass can outlast the process, so the least recently checked copies come next.
+            names = await asyncio.to_thread(
+                _sort_by_check_time, self._repository, [name for name in copies if name not in damaged_names]
+            )
+            for name in [*damaged_names, *names]:
                 await self.check_copy(name, limiter)
             await asyncio.sleep(_SCRUB_INTERVAL_S)
 
@@ -105,3 +110,7 @@ class Scrubber:
 
     def _read_modification_times(self, copies: list[FileCopy]) -> dict[str, int | None]:
         return {copy.file.name: self._repository.read_modification_time(copy.file.name, copy.state) for copy in copies}
+
+
+def _sort_by_check_time(repository: FileRepository, names: list[str]) -> list[str]:
+    return sorted(names, key=repository.read_check_time)

@@ -7,6 +7,7 @@ import os
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.archive import scrub
 from runctl.archive.daemon import Archiver
@@ -155,3 +156,31 @@ async def test_damaged_copy_does_not_become_intact_by_a_rename(tmp_path):
     await Scrubber(repository).start_check(NAME)
     await repository.load_returned_copies()
     assert await fetch_reported_state(repository) is CopyState.DAMAGED
+
+
+@run_in_loop
+async def test_scrub_reaches_every_copy_although_each_restart_interrupts_it(tmp_path, monkeypatch):
+    repository, _ = await serve_published_file(tmp_path)
+    repository.get_path("second.hdf5", CopyState.STAGED).write_bytes(repository.get_path(NAME).read_bytes())
+    await repository.stage_copy(replace(repository.copies[NAME].file, name="second.hdf5"))
+    await repository.change_state("second.hdf5", CopyState.STAGED, CopyState.PUBLISHED)
+    for path in (tmp_path / "manifests").iterdir():
+        os.utime(path, (1, 1))
+
+    async def scrub_first_copy():
+        names, second_check_started = [], asyncio.Event()
+
+        async def compute_sha256(path, _limiter):
+            if names:
+                second_check_started.set()
+                await asyncio.Future()
+            names.append(path.name)
+            return repository.copies[NAME].file.sha256
+
+        monkeypatch.setattr(scrub, "compute_sha256", compute_sha256)
+        task = asyncio.create_task(Scrubber(open_repository(tmp_path)).run())
+        await second_check_started.wait()
+        task.cancel()
+        return names[0]
+
+    assert {await scrub_first_copy(), await scrub_first_copy()} == set(repository.copies)
