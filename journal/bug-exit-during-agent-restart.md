@@ -6,7 +6,8 @@
 
 **Cause:** The monitor exited with the process, whether or not an agent had read the exit status.
 
-**Fix:** Without an agent, the monitor keeps a replica's failure for up to 30 s. After about that time the replica is placed anew
+**Fix:** The monitor keeps a replica's failure until an agent acknowledges it, for up to 30 s. A first attempt kept it only if no
+agent was connected, and missed an agent that had just been killed. After about that time the replica is placed anew
 anyway.
 
 **Test:** `test_exit_while_the_agent_restarts_is_recorded`.

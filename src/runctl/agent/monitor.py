@@ -127,6 +127,7 @@ class Monitor:
         self._output_resume_time = 0.0
         self._kill_time: float | None = None
         self._retention_deadline: float | None = None
+        self._is_exit_acknowledged = False
         self._sent_status = b""
         self._control: LineSocket | None = None
         self._driver: TransitionDriver | None = None
@@ -177,13 +178,13 @@ class Monitor:
                 self._kill_time = time.monotonic() + RETRY_INTERVAL_S
             self._handle_events()
         self._read_output()
-        if self._status.identity.replica and self._status.has_failed and self._agent is None:
+        if self._status.identity.replica and self._status.has_failed:
             self._retain_failure()
 
     def _retain_failure(self) -> None:
         """Return when an agent has read the failure and has sent Terminate."""
         self._kill_time, self._sampler, self._retention_deadline = None, None, time.monotonic() + FAILURE_RETENTION_S
-        while self._retention_deadline is not None and time.monotonic() < self._retention_deadline:
+        while not self._is_exit_acknowledged and time.monotonic() < self._retention_deadline:
             self._announce_dump(None)
             self._send_status()
             self._handle_events()
@@ -317,7 +318,7 @@ class Monitor:
         self._log_event(description)
 
     def _terminate(self, failure: str) -> None:
-        self._retention_deadline = None
+        self._is_exit_acknowledged = self._status.has_exited
         if self._status.is_terminating:
             return
         self._status.is_terminating = True

@@ -186,7 +186,7 @@ class SupervisedProcess:
                 raise ChildProcessError("its monitor exited")
             self._monitor, self._restart_count = monitor, status.restart_count
             self._desired = self._desired or status.desired
-            if self.is_removed or status.has_exited or status.identity != self.identity:
+            if self.is_removed or status.identity != self.identity:
                 monitor.send_command(Terminate())
             else:
                 self._context.ports.ports_by_replica[self.identity.name] = status.ports
@@ -220,6 +220,9 @@ class SupervisedProcess:
         if status.has_failed and not (self._status and self._status.has_failed):
             self._record_failure(status.last_error)
         self._status = status
+        if self._monitor and status.has_exited and status.identity.replica:
+            # The monitor keeps a failure until this acknowledges it.
+            self._monitor.send_command(Terminate())
         if status.has_failed or not self._last_error:
             self._last_error = status.last_error
         self._context.report_change()
