@@ -4,7 +4,7 @@ import asyncio
 
 from runctl.frontend.clock import POLL_TIMEOUT_S
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import SlotSpec, select_spread_nodes
+from runctl.model.spec import NodeSpec, SlotSpec, select_spread_nodes
 from runctl.node.context import NodeContext
 from runctl.protocol.clock import PollFrontend
 from runctl.transport.errors import RefusedError, TransportError
@@ -12,7 +12,7 @@ from runctl.transport.peers import PeerPool
 
 # The code of a refused poll if the front-end has answered the witness's own reads, so that its link is only lossy.
 RECENTLY_ANSWERED = "recently_answered"
-WITNESS_COUNT = 4
+WITNESS_COUNT = 6
 WITNESS_TIMEOUT_S = 2 * POLL_TIMEOUT_S
 
 
@@ -28,22 +28,29 @@ class FrontendWitnesses:
         self._peers.close()
 
     async def confirm_outage(self, slot: SlotSpec) -> bool:
-        """Return whether no witness reaches the front-end of `slot`, and a majority, with the caller, says so.
+        """Return whether no witness reaches the front-end of `slot`, and most racks, with the caller's, say so.
 
-        Without the majority, two racks that are cut off together would confirm each other's view.
+        Racks that are cut off together confirm each other's view. So each rack counts once, half of them do not
+        suffice, and neither does the caller's power row alone, which may be behind one switch.
         """
         witnesses = self._select_witnesses(slot)
-        results = await asyncio.gather(*(self._poll_through(witness, slot.frontend) for witness in witnesses))
-        return not any(results) and 2 * results.count(False) >= len(witnesses)
+        results = await asyncio.gather(*(self._poll_through(witness.address, slot.frontend) for witness in witnesses))
+        asked = [witness.server for witness in witnesses]
+        confirming = [server for server, result in zip(asked, results, strict=True) if result is False]
+        if any(results) or (asked and not confirming):
+            return False
+        racks, confirming_racks = ({server.rack for server in (self._server, *group)} for group in (asked, confirming))
+        rows, confirming_rows = ({server.row for server in (self._server, *group)} for group in (asked, confirming))
+        return 2 * len(confirming_racks) > len(racks) and len(confirming_rows) >= min(2, len(rows))
 
-    def _select_witnesses(self, slot: SlotSpec) -> list[Address]:
+    def _select_witnesses(self, slot: SlotSpec) -> list[NodeSpec]:
         nodes = [
             node
             for node in self._spec.list_nodes(NodeKind.READOUT)
             if node.server.name != self._server.name and self._spec.is_cabled(slot.slot, node.server.name)
         ]
         other_racks = [node for node in nodes if node.server.rack != self._server.rack]
-        return [node.address for node in select_spread_nodes(other_racks or nodes, self._server.name, WITNESS_COUNT)]
+        return select_spread_nodes(other_racks or nodes, self._server.name, WITNESS_COUNT)
 
     async def _poll_through(self, witness: Address, frontend: Address) -> bool | None:
         """Return whether `frontend` answered `witness`, or None if `witness` itself did not answer."""
