@@ -6,7 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from runctl.controller.cell.slots.capacity import compute_slot_capacity
+from runctl.capacity.placement import compute_slot_capacity
 from runctl.etcd.keys import CELL_TERMS, LOANS, SLOTS, TERM
 from runctl.model.cells import CellSpec
 from runctl.model.identifiers import NodeKind

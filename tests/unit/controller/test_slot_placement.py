@@ -3,7 +3,7 @@ from collections import Counter
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad, place_slots, plan_rebalance
+from runctl.capacity.placement import Candidate, SlotLoad, place_slots, plan_rebalance
 
 
 def build_candidate(name, slot_capacity=4, slots=(), **options):

@@ -5,7 +5,7 @@ from unittest.mock import patch
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad
+from runctl.capacity.placement import Candidate, SlotLoad
 from runctl.controller.cell.slots.standbys import CapacityLedger, SlotNodes
 
 

@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
-from runctl.controller.cell.slots.capacity import compute_full_share
+from runctl.capacity.placement import compute_full_share
 from runctl.controller.servers.membership import Membership
 from runctl.etcd.extent_pages import ExtentPage
 from runctl.etcd.keys import CELL_RECOVERIES, EXTENTS, LOANS, SLOTS, SPEC, ValueT
@@ -46,9 +46,12 @@ def _list_extent_nodes(page: ExtentPage | None) -> set[str]:
 def compute_share(spec: ClusterSpec, loans: Loans, cell: CellId, node: NodeSpec) -> CapacityShare:
     """Return the part of the readout process `node` that `cell` may use. Its own cell has what is not lent."""
     remainder = compute_full_share(node)
+    sibling_bytes_per_s = (node.server.bandwidth_bytes_per_s or 0.0) * (1 - 1 / node.server.readout_process_count)
     for borrowing_cell, borrower in loans.items():
-        # `apply` may have lowered the capacity since the loan.
-        share = borrower.shares.get(node.name, CapacityShare()).limit_to_share(remainder)
+        # `apply` may have lowered the capacity since the loan. A loan can use the bandwidth of the server's other
+        # processes too, and the remainder of this one is then negative.
+        limit = CapacityShare(remainder.slot_count, remainder.bytes_per_s + sibling_bytes_per_s)
+        share = borrower.shares.get(node.name, CapacityShare()).limit_to_share(limit)
         if borrowing_cell == cell and spec.find_node_cell(node) != cell:
             return share
         remainder = remainder.subtract_share(share)

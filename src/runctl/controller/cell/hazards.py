@@ -3,9 +3,9 @@
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
+from runctl.capacity.placement import copy_candidates, place_slots
 from runctl.controller.cell.loans import LoanReconciler
 from runctl.controller.cell.slots.capacity import CapacityTracker, list_owned_slots
-from runctl.controller.cell.slots.placement import place_slots
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
@@ -67,6 +67,6 @@ class CellDrainHazards:
         excluded_slots = self._loans.get_excluded_slots()
         capacity = CapacityTracker(self._table, self._progress, self._membership, draining_servers, excluded_slots)
         slots = [slot for slot in slots if slot not in excluded_slots]
-        candidates = [process.omit_excluded_slots() for process in capacity.ledger.list_candidates()]
+        candidates = copy_candidates(capacity.ledger.list_candidates(), omits_excluded_slots=True)
         placement = place_slots([capacity.build_load(slot) for slot in slots], candidates)
         return [slot for slot in slots if slot not in placement]

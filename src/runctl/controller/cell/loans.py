@@ -5,7 +5,6 @@ how much capacity they have, and the lease reconciler then places slots as it al
 """
 
 import asyncio
-import dataclasses
 import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -13,10 +12,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from runctl.capacity.placement import Candidate, SlotLoad, copy_candidates, list_included_loads, place_slots
 from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.slots.eviction import DurationTracker
 from runctl.controller.cell.slots.leases import LeaseReconciler
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad, list_included_loads, place_slots
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import (
     StorageNode,
@@ -128,14 +127,12 @@ class LoanReconciler:
             for slot in self._leases.unserved_slots
             if slot in capacity.spec.slots_by_id and not planner.targets.get(slot)
         }
-        processes = {}
-        for node, process in capacity.ledger.processes.items():
-            is_available = process.is_available and node not in removed_nodes
-            included_loads = list_included_loads(process.slot_loads)
-            slot_loads = list(process.slot_loads) if counts_excluded_slots else included_loads
-            processes[node] = dataclasses.replace(process, slot_loads=slot_loads, is_available=is_available)
-            for load in included_loads:
-                if not is_available or load.slot in loads:
+        copies = copy_candidates(capacity.ledger.processes.values(), omits_excluded_slots=not counts_excluded_slots)
+        processes = {process.node: process for process in copies}
+        for node, process in processes.items():
+            process.is_available &= node not in removed_nodes
+            for load in list_included_loads(process.slot_loads):
+                if not process.is_available or load.slot in loads:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=(process.server,))
         placement = _fill_processes(processes, list(loads.values()))
         return Forecast(processes, tuple(sorted(loads.keys() - placement.keys())))

@@ -8,7 +8,7 @@ node checks the slots that may have data on it.
 from collections import defaultdict
 from collections.abc import Callable
 
-from runctl.controller.cell.slots.capacity import compute_slot_capacity
+from runctl.capacity.placement import compute_slot_capacity
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Member, Membership

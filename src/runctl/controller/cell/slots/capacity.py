@@ -1,13 +1,12 @@
 """Keeps a `CapacityLedger` in step with the membership, the writers' reports and the slots' records."""
 
-import dataclasses
 import math
 from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
+from runctl.capacity.placement import Candidate, SlotLoad, build_candidates, compute_full_share, copy_candidates
 from runctl.controller.cell.slots.grants import ACTIVE_ROLES
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.standbys import CapacityLedger, SlotNodes
 from runctl.controller.cell.slots.table import SlotTable
@@ -25,21 +24,6 @@ MAX_BACKLOG_S = 0.5
 BEHIND_SMOOTHING_S = 5.0
 
 
-def compute_slot_capacity(node: NodeSpec) -> int:
-    """Return the readout process's share of its server's `slot_capacity`."""
-    process_index = int(node.name.rpartition("-")[2])
-    return len(range(process_index, node.server.slot_capacity, node.server.readout_process_count))
-
-
-def compute_bandwidth(node: NodeSpec) -> float:
-    """Return the readout process's share of its server's `bandwidth_bytes_per_s`."""
-    return (node.server.bandwidth_bytes_per_s or math.inf) / node.server.readout_process_count
-
-
-def compute_full_share(node: NodeSpec) -> CapacityShare:
-    return CapacityShare(compute_slot_capacity(node), compute_bandwidth(node))
-
-
 def get_share(membership: Membership, node: NodeSpec) -> CapacityShare:
     """Return the part of the readout process `node` that the cell of `membership` may fill with owners."""
     return membership.shares.get(node.name) or compute_full_share(node)
@@ -53,19 +37,6 @@ def list_owned_slots(table: SlotTable, member: Member) -> list[SlotId]:
 def _compute_weights(rates: Mapping[SlotId, float]) -> dict[SlotId, float]:
     weight_per_rate = RATE_WEIGHT * len(rates) / (sum(rates.values()) or 1.0)
     return {slot: 1.0 + rate * weight_per_rate for slot, rate in rates.items()}
-
-
-def _build_process(node: NodeSpec, share: CapacityShare) -> Candidate:
-    server = node.server
-    return Candidate(
-        node.name,
-        server.name,
-        server.rack,
-        share.slot_count,
-        share.bytes_per_s,
-        row=server.row,
-        has_etcd_member=NodeKind.ETCD in server.roles,
-    )
 
 
 class CapacityTracker:
@@ -89,7 +60,7 @@ class CapacityTracker:
         members = membership.list_members(NodeKind.READOUT)
         self._refresh_times = {member.node.name: membership.clock.time for member in members}
         self.ledger = CapacityLedger(
-            _build_process(member.node, get_share(membership, member.node)) for member in members
+            build_candidates((member.node, get_share(membership, member.node)) for member in members)
         )
         for member in members:
             self.refresh_process(member)
@@ -148,9 +119,7 @@ class CapacityTracker:
         """Return the available processes, with their slots weighted by measured rates if there are any."""
         rates = {slot: self._progress.get_rate(slot) for slot in self.spec.slots_by_id}
         weights = _compute_weights(rates) if any(rates.values()) else self._weights
-        return [
-            dataclasses.replace(
-                process, slot_loads=[replace(load, weight=weights[load.slot]) for load in process.slot_loads]
-            )
-            for process in self.ledger.list_candidates()
-        ]
+        processes = copy_candidates(self.ledger.list_candidates())
+        for process in processes:
+            process.slot_loads = [replace(load, weight=weights[load.slot]) for load in process.slot_loads]
+        return processes

@@ -17,13 +17,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from runctl.capacity.placement import Candidate, SlotLoad
 from runctl.controller.cell.slots.bottlenecks import BottleneckMonitor
 from runctl.controller.cell.slots.capacity import CapacityTracker
 from runctl.controller.cell.slots.eviction import Cause, ControllerView, SlotHistory, Statuses
 from runctl.controller.cell.slots.grants import retire_leases
 from runctl.controller.cell.slots.move_events import MoveRecorder, OwnerChange
 from runctl.controller.cell.slots.nodesets import NodesetSelector
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad
 from runctl.controller.cell.slots.planning import SlotNeeds, SlotPlanner
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable

@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Mapping
 
+from runctl.capacity.placement import place_slots, plan_rebalance
 from runctl.controller.cell.slots.leases import LeaseReconciler
-from runctl.controller.cell.slots.placement import place_slots, plan_rebalance
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.command_guard import check_command_unfinished
 from runctl.controller.servers.membership import Membership

@@ -6,11 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from runctl.controller.cell.slots.capacity import CapacityTracker
-from runctl.controller.cell.slots.eviction import Cause, SlotHistory, Statuses
-from runctl.controller.cell.slots.grants import ACTIVE_ROLES, assign_writers
-from runctl.controller.cell.slots.nodesets import Nodeset, NodesetAllocator, NodesetSelector
-from runctl.controller.cell.slots.placement import (
+from runctl.capacity.placement import (
     Candidate,
     Displacement,
     SlotLoad,
@@ -18,6 +14,10 @@ from runctl.controller.cell.slots.placement import (
     place_slots,
     plan_displacement,
 )
+from runctl.controller.cell.slots.capacity import CapacityTracker
+from runctl.controller.cell.slots.eviction import Cause, SlotHistory, Statuses
+from runctl.controller.cell.slots.grants import ACTIVE_ROLES, assign_writers
+from runctl.controller.cell.slots.nodesets import Nodeset, NodesetAllocator, NodesetSelector
 from runctl.controller.cell.slots.standbys import SlotNodes
 from runctl.controller.servers.membership import Membership
 from runctl.model.identifiers import NodeKind, SlotId

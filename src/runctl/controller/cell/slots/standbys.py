@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Iterator
 from statistics import fmean
 from typing import NamedTuple
 
-from runctl.controller.cell.slots.placement import Candidate, SlotLoad, list_included_loads
+from runctl.capacity.placement import Candidate, SlotLoad, list_included_loads
 from runctl.model.identifiers import SlotId
 
 # Smaller differences in how often processes are behind are noise, and then the least loaded one is preferred.
@@ -120,12 +120,18 @@ class CapacityLedger:
             return False
         owner, standby = self.processes[nodes.owner], self.processes[nodes.standby]
         earlier = [other for other in self._started_loads[standby.node][_get_rack_domain(owner)] if other.slot < slot]
+        sibling_loads = self._list_sibling_loads(standby, _get_rack_domain(owner))
+        earlier_sibling_loads = [other for other in sibling_loads if other.slot < slot]
         return (
-            standby.rack != owner.rack and standby.can_save(load, earlier) and not standby.is_too_slow([*earlier, load])
+            standby.rack != owner.rack
+            and standby.can_save(load, earlier, earlier_sibling_loads)
+            and not standby.is_too_slow([*earlier, load])
         )
 
     def list_unreserved_slots(self, standby_node: str) -> set[SlotId]:
-        slots = {load.slot for loads in self._started_loads[standby_node].values() for load in loads}
+        process = self.processes.get(standby_node)
+        nodes = [other.node for other in (process, *process.siblings)] if process else []
+        slots = {load.slot for node in nodes for loads in self._started_loads[node].values() for load in loads}
         return {slot for slot in slots if not self.is_reserved(slot)}
 
     def is_concentrated(self, slot: SlotId) -> bool:
@@ -198,7 +204,10 @@ class CapacityLedger:
             )
 
         for process in sorted(candidates, key=rank_process):
-            if self.has_spare_capacity(process) and process.can_save(load, self._auxiliary_loads[process.node]):
+            sibling_loads = [other for sibling in process.siblings for other in self._auxiliary_loads[sibling.node]]
+            if self.has_spare_capacity(process) and process.can_save(
+                load, self._auxiliary_loads[process.node], sibling_loads
+            ):
                 return process.node
         return None
 
@@ -246,7 +255,9 @@ class CapacityLedger:
     def _assess_standby(self, load: SlotLoad, owner: Candidate, standby: Candidate) -> StandbyRisks:
         def can_reserve(domain: Domain) -> bool:
             started_loads = self._started_loads[standby.node].get(domain, ())
-            return domain not in _list_domains(standby) and standby.can_save(load, started_loads)
+            return domain not in _list_domains(standby) and standby.can_save(
+                load, started_loads, self._list_sibling_loads(standby, domain)
+            )
 
         is_too_slow = standby.is_too_slow([*self._started_loads[standby.node].get(_get_rack_domain(owner), ()), load])
         is_reserved = can_reserve(_get_rack_domain(owner)) and not is_too_slow
@@ -259,6 +270,9 @@ class CapacityLedger:
             shares_etcd_role=owner.has_etcd_member and standby.has_etcd_member,
             is_in_backoff=standby.is_in_backoff,
         )
+
+    def _list_sibling_loads(self, standby: Candidate, domain: Domain) -> list[SlotLoad]:
+        return [load for sibling in standby.siblings for load in self._started_loads[sibling.node].get(domain, ())]
 
     def _compute_fill(self, owner: Candidate, rack: str, extra_rate: float) -> float:
         """Return the rate that the loss of the rack of `owner` would add to `rack`, per slot of its capacity."""

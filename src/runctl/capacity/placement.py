@@ -1,14 +1,17 @@
 """Which readout process gets which slot: pure functions of a snapshot."""
 
 import heapq
+import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from msgspec import Struct
 
-from runctl.model.identifiers import SlotId
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.loans import CapacityShare
+from runctl.model.spec import NodeSpec
 
 
 class SlotLoad(Struct, frozen=True, gc=False):
@@ -69,18 +72,25 @@ class Candidate:
     saving_slots: Collection[SlotId] = ()
     # The sum of declared rates that it can save, if it has been found slow. Only standbys are reserved by it.
     measured_bytes_per_s: float = float("inf")
+    # The other processes of a server with limited bandwidth. Their shares of it form one pool.
+    siblings: list["Candidate"] = field(default_factory=list, compare=False, repr=False)
 
     def compute_utilization(self, extra_weight: float = 0.0) -> float:
         return (sum([load.weight for load in self.slot_loads]) + extra_weight) / self.slot_capacity
 
     def can_accept(self, load: SlotLoad) -> bool:
         """Return whether the process can own `load` too."""
-        return self._can_add(load, self.slot_loads)
+        return self._can_add(load, self.slot_loads, self._list_sibling_loads())
 
-    def can_save(self, load: SlotLoad, other_loads: Sequence[SlotLoad]) -> bool:
-        """Return whether the process can save `load` beside its own slots and `other_loads`, without owning it."""
-        loads = () if load.is_excluded else (*self.slot_loads, *other_loads)
-        return self._can_add(load, list_included_loads(loads))
+    def can_save(self, load: SlotLoad, other_loads: Sequence[SlotLoad], sibling_loads: Sequence[SlotLoad] = ()) -> bool:
+        """Return whether the process can save `load` beside its own slots and `other_loads`, without owning it.
+
+        `sibling_loads` are what the siblings would then save beside their own slots.
+        """
+        if load.is_excluded:
+            return self._can_add(load, [], [])
+        loads = list_included_loads([*self.slot_loads, *other_loads])
+        return self._can_add(load, loads, list_included_loads([*self._list_sibling_loads(), *sibling_loads]))
 
     def is_too_slow(self, added_loads: Sequence[SlotLoad]) -> bool:
         if self.measured_bytes_per_s == float("inf"):
@@ -88,16 +98,73 @@ class Candidate:
         loads = list_included_loads([*self.slot_loads, *added_loads])
         return sum([load.dump_bytes_per_s for load in loads]) > self.measured_bytes_per_s
 
-    def omit_excluded_slots(self) -> "Candidate":
-        return replace(self, slot_loads=list_included_loads(self.slot_loads))
+    def _list_sibling_loads(self) -> list[SlotLoad]:
+        return [load for sibling in self.siblings for load in sibling.slot_loads]
 
-    def _can_add(self, load: SlotLoad, loads: Sequence[SlotLoad]) -> bool:
+    def _can_add(self, load: SlotLoad, loads: Sequence[SlotLoad], sibling_loads: Sequence[SlotLoad]) -> bool:
+        bytes_per_s, max_bytes_per_s = sum([other.dump_bytes_per_s for other in loads]), self.bandwidth_bytes_per_s
+        if self.siblings:
+            bytes_per_s += sum([other.dump_bytes_per_s for other in sibling_loads if other.slot != load.slot])
+            max_bytes_per_s = round(
+                max_bytes_per_s + sum([sibling.bandwidth_bytes_per_s for sibling in self.siblings]), 3
+            )
         return (
             len(loads) < self.slot_capacity
             and (not load.is_isolated or all(map(load.can_share_isolation, loads)))
-            and sum([other.dump_bytes_per_s for other in loads]) + load.dump_bytes_per_s <= self.bandwidth_bytes_per_s
+            and bytes_per_s + load.dump_bytes_per_s <= max_bytes_per_s
             and load.allows_server(self.server)
         )
+
+
+def compute_slot_capacity(node: NodeSpec) -> int:
+    """Return the readout process's share of its server's `slot_capacity`."""
+    process_index = int(node.name.rpartition("-")[2])
+    return len(range(process_index, node.server.slot_capacity, node.server.readout_process_count))
+
+
+def compute_bandwidth(node: NodeSpec) -> float:
+    """Return the readout process's share of its server's `bandwidth_bytes_per_s`."""
+    return (node.server.bandwidth_bytes_per_s or math.inf) / node.server.readout_process_count
+
+
+def compute_full_share(node: NodeSpec) -> CapacityShare:
+    return CapacityShare(compute_slot_capacity(node), compute_bandwidth(node))
+
+
+def build_candidates(shares: Iterable[tuple[NodeSpec, CapacityShare]]) -> list[Candidate]:
+    candidates = []
+    pools: defaultdict[str, list[Candidate]] = defaultdict(list)
+    for node, share in shares:
+        server = node.server
+        candidate = Candidate(
+            node.name,
+            server.name,
+            server.rack,
+            share.slot_count,
+            share.bytes_per_s,
+            row=server.row,
+            has_etcd_member=NodeKind.ETCD in server.roles,
+        )
+        candidates.append(candidate)
+        if server.bandwidth_bytes_per_s:
+            pools[server.name].append(candidate)
+    for candidate in candidates:
+        candidate.siblings = [other for other in pools[candidate.server] if other is not candidate]
+    return candidates
+
+
+def copy_candidates(candidates: Collection[Candidate], omits_excluded_slots: bool = False) -> list[Candidate]:
+    """Return copies whose `slot_loads` the caller may change. Their siblings are copies too."""
+    originals = {process.node: process for candidate in candidates for process in (candidate, *candidate.siblings)}
+    copies = {
+        node: replace(
+            old, slot_loads=list_included_loads(old.slot_loads) if omits_excluded_slots else list(old.slot_loads)
+        )
+        for node, old in originals.items()
+    }
+    for copy in copies.values():
+        copy.siblings = [copies[sibling.node] for sibling in copy.siblings]
+    return [copies[candidate.node] for candidate in candidates]
 
 
 def place_slots(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
@@ -122,8 +189,8 @@ def plan_displacement(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candi
     displacement = Displacement([], [])
     if not slot_loads:
         return displacement
-    placement = place_slots(slot_loads, [candidate.omit_excluded_slots() for candidate in candidates])
-    copies = {candidate.node: replace(candidate, slot_loads=list(candidate.slot_loads)) for candidate in candidates}
+    placement = place_slots(slot_loads, copy_candidates(candidates, omits_excluded_slots=True))
+    copies = {candidate.node: candidate for candidate in copy_candidates(candidates)}
     for load in slot_loads:
         if chosen := copies.get(placement.get(load.slot, "")):
             for other in list(chosen.slot_loads):
@@ -137,6 +204,9 @@ def plan_displacement(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candi
 
 def _place_in_order(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candidate]) -> dict[SlotId, str]:
     candidates = [candidate for candidate in candidates if len(candidate.slot_loads) < candidate.slot_capacity]
+    # Without siblings, only the chosen processes need to be copied.
+    if has_siblings := any(candidate.siblings for candidate in candidates):
+        candidates = copy_candidates(candidates)
     # Equally loaded processes are taken from each rack in turn.
     rack_sizes: Counter[str] = Counter()
     rack_positions = []
@@ -158,7 +228,8 @@ def _place_in_order(slot_loads: Sequence[SlotLoad], candidates: Sequence[Candida
             unsuitable.append(heapq.heappop(heap))
         if heap:
             index = heapq.heappop(heap)[-1]
-            chosen = candidates[index] = replace(candidates[index], slot_loads=[*candidates[index].slot_loads, load])
+            chosen = candidates[index] = candidates[index] if has_siblings else replace(candidates[index])
+            chosen.slot_loads = [*chosen.slot_loads, load]
             placement[load.slot] = chosen.node
             if len(chosen.slot_loads) < chosen.slot_capacity:
                 heapq.heappush(heap, rank_candidate(index))
@@ -183,11 +254,9 @@ def _gather_neighbours(placement: dict[SlotId, str], slot_loads: Sequence[SlotLo
 
 def plan_rebalance(candidates: Sequence[Candidate]) -> dict[SlotId, str]:
     """Return moves to the least loaded processes, each of which lowers the higher load of the two involved."""
-    candidates = [
-        replace(candidate, slot_loads=list(candidate.slot_loads))
-        for candidate in candidates
-        if not any(load.is_isolated for load in candidate.slot_loads)
-    ]
+    candidates = copy_candidates(
+        [candidate for candidate in candidates if not any(load.is_isolated for load in candidate.slot_loads)]
+    )
     targets = [candidate for candidate in candidates if not candidate.is_in_backoff]
     moves: dict[SlotId, str] = {}
     utilizations = {candidate.node: candidate.compute_utilization() for candidate in candidates}
