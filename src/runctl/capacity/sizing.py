@@ -2,10 +2,11 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from msgspec import Struct
 
+from runctl.capacity.placement import SlotLoad, build_candidates, compute_full_share, place_slots
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId
@@ -64,6 +65,8 @@ def _iterate_required_capacities(spec: ClusterSpec) -> Iterator[tuple[NodeSpec, 
 
 
 def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
+    if any(server.bandwidth_bytes_per_s for server in spec.servers) and (slots := list_unplaceable_slots(spec)):
+        yield f"slots {format_slots(slots)} fit the slot_capacity and bandwidth_bytes_per_s of no server"
     for slots, servers in _iterate_slot_groups(spec):
         capacities = _sum_rack_capacities(servers)
         ((rack, lost_count),) = capacities.most_common(1)
@@ -85,10 +88,18 @@ def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
         yield f"the readout and storage servers have {core_count:g} cpus, and need {sizing.core_count}"
 
 
-def count_excess_slots(spec: ClusterSpec) -> int:
-    """Return a lower bound of the number of slots for which no cabled server has capacity."""
-    groups = _iterate_slot_groups(spec)
-    return max(0, *(len(slots) - _sum_rack_capacities(servers).total() for slots, servers in groups))
+def list_unplaceable_slots(
+    spec: ClusterSpec, unavailable_servers: Container[str] = (), excluded_slots: Container[SlotId] = ()
+) -> list[SlotId]:
+    """Return the slots that the controllers' placement leaves without an owner, even if it may move all others."""
+    loads = [
+        SlotLoad(slot.slot, slot.dump_bytes_per_s, cabled_servers=spec.cabled_servers.get(slot.slot))
+        for slot in spec.slots
+        if slot.slot not in excluded_slots
+    ]
+    nodes = [node for node in spec.list_nodes(NodeKind.READOUT) if node.server.name not in unavailable_servers]
+    placement = place_slots(loads, build_candidates((node, compute_full_share(node)) for node in nodes))
+    return [load.slot for load in loads if load.slot not in placement]
 
 
 def _iterate_slot_groups(spec: ClusterSpec) -> Iterator[tuple[list[SlotId], Iterable[ServerSpec]]]:

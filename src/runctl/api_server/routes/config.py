@@ -13,12 +13,12 @@ from runctl.api.errors import CommandRefusedError, NotFoundError, TooLargeError,
 from runctl.api.schemas.config import ApplyRequest, ApplyResult, ConfigText, ConfigVersion, RollbackRequest
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.auth import ConfirmedOperator, Expert, Viewer
+from runctl.api_server.capacity_check import list_capacity_hazards
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.error_translation import describe_store_outage
 from runctl.api_server.locks import check_control_lock
-from runctl.capacity.sizing import count_excess_slots
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import (
     describe_changes,
@@ -32,7 +32,7 @@ from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.cells import assign_cells
-from runctl.model.control import ControlRecord
+from runctl.model.directives import Directives
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.protocol.maintenance import DrainState, GetDrainStatus
@@ -187,11 +187,9 @@ async def _plan_transition(
     lost_nodes = directives.absent_nodes if directives else ()
     removed_nodes = [node for node in list_removed_data_nodes(old_spec, spec) if node.name not in lost_nodes]
     causes += [cause async for cause in _list_undrained_nodes(context, removed_nodes, directives_revision)]
-    if (control or ControlRecord()).list_records() and count_excess_slots(spec) > count_excess_slots(old_spec):
-        causes.append(
-            f"{format_count(count_excess_slots(spec), 'slot')} would have no capacity and lose data; "
-            "stop the run or add capacity"
-        )
+    if control and control.list_records():
+        hazards = list_capacity_hazards(context, old_spec, spec, control, directives or Directives())
+        causes += [cause async for cause in hazards]
     if causes:
         raise CommandRefusedError("\n".join(causes))
     saved_ticks = {}
