@@ -7,6 +7,7 @@ quorum, every start discards the disk and the member ID, and joins as a learner.
 import asyncio
 import hashlib
 import logging
+import random
 import secrets
 from collections.abc import Iterable, Mapping
 from contextlib import closing, suppress
@@ -37,7 +38,6 @@ from runctl.etcd.members import (
     change_membership,
     fetch_member_ids,
     fetch_member_reports,
-    fetch_newer_specs,
     find_member,
     is_member_working,
     lacks_running_voters,
@@ -51,6 +51,7 @@ from runctl.etcd.wal import read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.spec import ServerSpec
 from runctl.node.context import NodeContext
+from runctl.node.peer_specs import fetch_peer_specs
 from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
@@ -67,6 +68,7 @@ ELECTION_STALL_TIMEOUT_S = 5.0
 # etcd admits one learner at a time. One whose supervisor is absent for this long is removed.
 ABSENT_LEARNER_TIMEOUT_S = 3.0
 DAMAGED_FAILURE_COUNT = 3
+MAX_ASKED_AGENT_COUNT = 16
 # A leader whose syncs take longer hands over to a member whose disk is this many times faster.
 SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5
@@ -130,9 +132,26 @@ class EtcdSupervisor:
             while True:
                 await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                 if self._report.state is MemberState.WAITING and not self._store.monitor.route:
-                    servers = {server.name: server for server in (*controller_servers, *self._report.member_servers)}
-                    for spec in await fetch_newer_specs(peers, servers.values(), self._report.spec_generation):
-                        self._adopt_members(spec.generation, list_member_servers(spec))
+                    await self._ask_agents(peers, [*controller_servers, *self._report.member_servers])
+
+    async def _ask_agents(self, peers: PeerPool, servers: list[ServerSpec]) -> int:
+        """Adopt the members of a newer spec, and return the number of agents that have answered."""
+        answer_count, spec = await fetch_peer_specs(peers, servers, self._report.spec_generation)
+        if spec:
+            self._adopt_members(spec.generation, list_member_servers(spec))
+        return answer_count
+
+    async def _confirm_members(self) -> bool:
+        """Wiped servers know only their bundles' members, and would found a second store beside later members.
+
+        The controllers wait for a server without etcd under the same condition, so this delays no first boot.
+        """
+        peer_urls = self._get_declared_peer_urls()
+        others = [server for server in self._context.spec.servers if server.name not in peer_urls]
+        answer_count = await self._ask_agents(
+            self._peers, random.sample(others, min(len(others), MAX_ASKED_AGENT_COUNT))
+        )
+        return (answer_count > 0 or len(others) < len(peer_urls)) and peer_urls == self._get_declared_peer_urls()
 
     async def _check_version(self, url: str) -> None:
         """Call this before a member or its data is removed: an etcd that cannot join would not replace them."""
@@ -267,6 +286,7 @@ class EtcdSupervisor:
         peer_urls = self._get_declared_peer_urls()
         if self._server.name not in peer_urls:
             return await self._wait_with_reason(NOT_DECLARED_REASON)
+        self._store.monitor.add_members({server.name: get_client_url(server) for server in self._report.member_servers})
         if self._is_abandoned():
             return self._inspect_disk()
         abandoned_ids = {report.abandoned_cluster_id for report in (self._report, *others)} - {None}
@@ -285,6 +305,9 @@ class EtcdSupervisor:
             case Wait(reason):
                 await self._wait_with_reason(reason)
             case Bootstrap(nonces):
+                is_founded = any(report.bootstrap_nonces == nonces for report in others)
+                if not is_founded and not await self._confirm_members():
+                    return await self._wait_with_reason("waiting for a server without etcd to confirm the members")
                 self._report.bootstrap_nonces = nonces
                 self._discard_data()
                 await self._run_etcd(

@@ -10,10 +10,7 @@ from runctl.etcd.requests import MessageFields
 from runctl.etcd.rpc import EtcdMember, MembersResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S
 from runctl.model.formatting import format_count
-from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum, list_server_nodes
-from runctl.node.spec_codec import unpack_spec
-from runctl.protocol.processes import GetCachedSpec
+from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState
 from runctl.transport.errors import TransportError
 from runctl.transport.network import Network
@@ -78,19 +75,6 @@ async def fetch_member_reports(
             return None
 
     return [report for report in await asyncio.gather(*map(fetch_report, servers)) if report]
-
-
-async def fetch_newer_specs(peers: PeerPool, servers: Iterable[ServerSpec], known_generation: int) -> list[ClusterSpec]:
-    """Return the specs above `known_generation` that the agents on `servers` have cached."""
-
-    async def fetch_packed_spec(server: ServerSpec) -> bytes:
-        [agent] = list_server_nodes(server, NodeKind.AGENT)
-        try:
-            return (await peers.call(agent.address, GetCachedSpec(known_generation), REPORT_TIMEOUT_S)).data
-        except TransportError:
-            return b""
-
-    return [unpack_spec(data) for data in await asyncio.gather(*map(fetch_packed_spec, servers)) if data]
 
 
 def are_old_connections_dropped(

@@ -74,6 +74,11 @@ class EtcdMonitor:
         self.last_error = "no member has answered yet"
         self.changed = Broadcast()
 
+    def add_members(self, urls_by_server: Mapping[str, str]) -> None:
+        """Probe these members too. Without a route, the monitor cannot discover them."""
+        for server, url in urls_by_server.items():
+            self._members.setdefault(url, ProbedMember(server, url))
+
     def get_statuses(self) -> dict[str, StatusResponse]:
         """Return, by server, the status of each member that answers and has a leader."""
         return {member.server: status for member, status in self._list_responsive()}

@@ -1,0 +1,46 @@
+"""A wiped server whose bundle names other etcd members than the applied configuration."""
+
+import re
+
+import pytest
+
+from runctl.agent.output import get_output_path
+from runctl.etcd.process import DATA_DIRECTORY
+from runctl.etcd.wal import read_cluster_id
+from runctl.sim.documents import format_document
+from runctl.sim.profiles import build_profile
+from tests.cluster.store.test_older_store import repeat_until_accepted
+from tests.support.waiting import wait_until
+
+
+def set_members(config, names):
+    for server in (server for site in config["sites"] for rack in site["racks"] for server in rack["servers"]):
+        server["roles"] = [role for role in server.get("roles", []) if role != "etcd"]
+        server["roles"] += ["etcd"] * (server["name"] in names)
+    return config
+
+
+def wait_for_voters(cluster):
+    def list_states():
+        return [member.state for member in repeat_until_accepted(cluster.client.list_store_members)]
+
+    wait_until(lambda: list_states() == 3 * ["voter"], 60)
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+def test_wiped_first_member_founds_no_second_store(start_cluster, is_cut_off):
+    cluster = start_cluster(set_members(build_profile("small"), ["r1-s3"]), wait_until_healthy=False)
+    cluster.client.apply_config(format_document(set_members(cluster.read_config(), ["r1-s3", "r2-s3", "r3-s3"])))
+    wait_for_voters(cluster)
+    directory = cluster.get_node_directory("etcd-r1-s3") / DATA_DIRECTORY
+    cluster_id = read_cluster_id(directory)
+
+    if is_cut_off:
+        cluster.inject_fault("network-partition", "server/r1-s3")
+    cluster.inject_fault("wipe-disk", "server/r1-s3")
+    if is_cut_off:
+        log_path = get_output_path(directory.parents[1], "etcd-r1-s3")
+        wait_until(lambda: log_path.exists() and re.search("starting etcd|waiting for", log_path.read_text()), 60)
+        cluster.restore("server/r1-s3")
+    assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
+    wait_for_voters(cluster)
