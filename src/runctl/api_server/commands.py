@@ -29,6 +29,7 @@ from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.context import ApiContext
 from runctl.api_server.error_translation import translate_exception
+from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.config.errors import ConfigError
 from runctl.etcd.keys import EVENTS, build_event_key
@@ -91,11 +92,14 @@ async def commit_command(
             raise BadInputError(f"request ID {request.request_id!r} was used for a different command; use a new ID")
         return _decode_result(record, record.response, response_type) if record else None
 
+    guard = context.get_service(StoreGuard)
     for attempt_index in range(MAX_ATTEMPT_COUNT):
         try:
             token_compares = await context.get_service(TokenRegistry).confirm_principal(principal)
             if response := await read_first_response():
                 return response
+            # On an older store, `decide` would take a forgotten record for one that never existed, and skip its checks.
+            await guard.verify_store()
             try:
                 record, change = await _decide_result(principal, kind, fingerprint, decide)
             except ApiError:
@@ -103,6 +107,7 @@ async def commit_command(
                 if response := await read_first_response():
                     return response
                 raise
+            await guard.verify_store()
         except StoreUnavailableError as error:
             raise translate_exception(error, is_command=False) from error
         compares = {**change.compares, **token_compares, COMMANDS.build_key(key_part): ABSENT_REVISION}

@@ -167,3 +167,14 @@ def test_restore_does_not_replace_a_configuration_that_only_the_daemons_remember
     with pytest.raises(ApiError, match="older than the cluster"):
         api.create_client(failover_timeout_s=0).restore_store(backup_path)
     assert not api.store.entries
+
+
+def test_older_store_takes_no_command_before_its_recovery(api):
+    text = api.client.get_config().text
+    api.marks = HighWaterMarks(spec_generation=1)
+    erase_store(api)
+    client = api.create_client(failover_timeout_s=0)
+    for send_command in (lambda: client.apply_config(text), lambda: client.add_note("too early")):
+        with pytest.raises(UnavailableError, match="older than the cluster"):
+            send_command()
+    assert not api.store.entries
