@@ -151,9 +151,12 @@ class ReleaseService:
 
 
 def _describe_unselected_span(file: ArchiveFile, spans: list[Span], selection: FileSelection) -> str:
-    for span in () if file.name in selection.names else spans:
-        if span.number not in (selection.dump_numbers if span.is_dump else selection.run_numbers):
-            return f"it also holds {_describe_span(span)}; release both together, or release it by name"
+    """The file's own numbers count too, because a recovered store lacks the oldest records until a restore."""
+    records = [("dump" if span.is_dump else "run", span.number) for span in spans]
+    records += [("run", number) for number in file.run_numbers] + [("dump", number) for number in file.dump_numbers]
+    for kind, number in () if file.name in selection.names else records:
+        if number not in (selection.dump_numbers if kind == "dump" else selection.run_numbers):
+            return f"it also holds {kind} {number}; release both together, or release it by name"
     return ""
 
 
