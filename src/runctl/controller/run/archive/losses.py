@@ -95,14 +95,14 @@ class ArchiveLossRecorder:
         if any(view.is_current for view in self._pool.list_holders(file)):
             return None
         if loss is None and self._copies.is_partly_trimmed(file):
-            loss = ArchiveLoss(file.stream, build_file_ranges(self._iterate_trimmed_ranges(file)), GapReason.PENDING)
+            loss = ArchiveLoss(file.stream, build_file_ranges(self.iterate_trimmed_ranges(file)), GapReason.PENDING)
         is_absent = self._pool.has_all_inventories() and all(
             view.is_current and name not in view.copies and not (view.task and view.task.name == name)
             for view in self._pool.views.values()
         )
         return replace(loss, reason=GapReason.STORAGE_LOST) if loss and is_absent else loss
 
-    def _iterate_trimmed_ranges(self, file: ArchiveFile) -> Iterator[LogRange]:
+    def iterate_trimmed_ranges(self, file: ArchiveFile) -> Iterator[LogRange]:
         for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
             if start_tick < (trimmed_tick := self._copies.trimmed_ticks.get((slot, stream), MIN_TICK)):
                 yield LogRange(slot, stream, start_tick, min(end_tick, trimmed_tick))

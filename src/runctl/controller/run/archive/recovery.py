@@ -37,7 +37,7 @@ from runctl.model.gaps import GapReason, LogGap
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, TickRange, clip_ranges, subtract_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
-from runctl.protocol.archive import StreamRanges
+from runctl.protocol.archive import CopyState, StreamRanges
 from runctl.protocol.archive_history import ReadFileLosses
 from runctl.runs.restoration import plan_missing_losses
 from runctl.runs.tables import REBUILD
@@ -84,6 +84,8 @@ class ArchiveRecovery:
         # A trimmed file had copies on `replica_count` archivers, so fewer silent ones do not hide it.
         silent_limit = max(1, min(member_count, self._membership.spec.replica_count))
         self._has_catalogued_files |= member_count - read_count < silent_limit
+        if self._needs_releases() and read_count >= member_count:
+            await self._withdraw_replaced_files()
         if self._view.get() is None or read_count == len(current):
             await self._losses.reconcile_losses()
         await self._update_unlisted_losses(have_all_answered=read_count >= member_count)
@@ -111,16 +113,38 @@ class ArchiveRecovery:
             if file.state is FileState.STORED
             and file.name in self._releases.files
             and self._releases.files[file.name].sha256 == file.sha256
-            and not any(file.name in view.copies for view in self._pool.views.values())
+            and self._has_no_copy(file)
         ]
-        await self._commit_releases(released)
+        await self._commit_states(released, FileState.RELEASED)
 
-    async def _commit_releases(self, files: list[ArchiveFile]) -> None:
+    async def _withdraw_replaced_files(self) -> None:
+        """An older catalogue can list a file that has since been withdrawn, and archived under another name."""
+        losses = self._losses.get_losses() if self._view.get() is None else {}
+        files = [
+            file
+            for file in self._copies.underreplicated_files
+            if self._has_no_copy(file) and not (file.name in losses and losses[file.name].reason.is_loss)
+        ]
+        if not files:
+            return
+        copies = [copy for view in self._pool.views.values() for copy in view.copies.values()]
+        published = [copy.file for copy in copies if copy.state is CopyState.PUBLISHED]
+        covered, replaced = collect_log_ranges([*published, *self._releases.list_ranges()]), []
+        for file in filter(self._copies.is_partly_trimmed, files):
+            if not _subtract_covered(self._losses.iterate_trimmed_ranges(file), covered):
+                replaced.append(file)
+            await asyncio.sleep(0)
+        await self._commit_states(replaced, FileState.WITHDRAWN)
+
+    def _has_no_copy(self, file: ArchiveFile) -> bool:
+        return not any(file.name in view.copies for view in self._pool.views.values())
+
+    async def _commit_states(self, files: list[ArchiveFile], state: FileState) -> None:
         for index in range(0, len(files), KEYS_PER_TRANSACTION):
             batch, losses = files[index : index + KEYS_PER_TRANSACTION], self._losses.get_losses()
             # In the opposite order, the release would make a `pending` loss final.
             await self._commit_losses({file.name: None for file in batch if file.name in losses})
-            await self._catalogue.commit_files({file.name: replace(file, state=FileState.RELEASED) for file in batch})
+            await self._catalogue.commit_files({file.name: replace(file, state=state) for file in batch})
 
     async def _examine_trimmed_ticks(self, rebuild: ArchiveRebuild) -> None:
         revision, trimmed_ticks = self._view.get_revision(), dict(self._copies.trimmed_ticks)
@@ -202,7 +226,7 @@ class ArchiveRecovery:
             ):
                 untrimmed.append(file)
             await asyncio.sleep(0)
-        await self._commit_releases(untrimmed)
+        await self._commit_states(untrimmed, FileState.RELEASED)
 
     async def _commit_losses(self, changes: dict[str, ArchiveLoss | None]) -> None:
         if changes and not await self._losses.commit_losses(changes):
@@ -210,7 +234,10 @@ class ArchiveRecovery:
 
 
 def _subtract_files(ranges: Iterable[LogRange], files: Iterable[ArchiveFile | StreamRanges]) -> list[LogRange]:
-    covered = collect_log_ranges(files)
+    return _subtract_covered(ranges, collect_log_ranges(files))
+
+
+def _subtract_covered(ranges: Iterable[LogRange], covered: Mapping[LogId, list[TickRange]]) -> list[LogRange]:
     return [
         LogRange(slot, stream, *ticks)
         for slot, stream, start_tick, end_tick in ranges

@@ -1,0 +1,54 @@
+"""The catalogue of an older store, compared with what the archivers have now."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+from runctl.controller.run.archive.recovery import ArchiveRecovery
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.store import Transaction
+from runctl.model.archive import ArchiveRebuild
+from runctl.model.gaps import GapReason
+from runctl.model.identifiers import Stream
+from runctl.protocol.archive import CopyState, FileCopy
+from runctl.protocol.archive_history import ReleaseLogPage
+from tests.support.storage_node import run_in_loop
+from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
+
+
+async def start_recovery(surface):
+    await surface.store.commit(Transaction({}, {ARCHIVE_REBUILD.prefix: ARCHIVE_REBUILD.encode(ArchiveRebuild())}))
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
+    parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
+    return ArchiveRecovery(*parts)
+
+
+def add_copies(surface, file):
+    for view in surface.views[:2]:
+        view.copies[file.name] = FileCopy(file, CopyState.PUBLISHED)
+    surface.catalogue.unsettled_names.add(file.name)
+
+
+@run_in_loop
+async def test_entry_of_a_file_that_was_archived_again_records_no_loss():
+    surface, replacement = Surface(), build_file("second.hdf5", 0, 100)
+    await surface.catalogue.commit_files({FILE.name: FILE})
+    recovery = await start_recovery(surface)
+    for view in surface.views:
+        view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
+    await recovery._releases.read_logs()
+    add_copies(surface, replacement)
+    for _ in range(2):
+        await recovery.reconcile_catalogue()
+        assert surface.list_loss_reasons() == []
+    assert surface.catalogue.locate_tick(0, Stream.RAW, 0)[0] == replacement
+
+
+@run_in_loop
+async def test_file_that_returns_removes_its_ticks_from_a_loss_without_a_file():
+    surface = Surface()
+    recovery = await start_recovery(surface)
+    await recovery._examine_trimmed_ticks(ArchiveRebuild())
+    assert surface.list_loss_reasons() == [GapReason.PENDING]
+    add_copies(surface, build_file("middle.hdf5", 40, 60))
+    await recovery.reconcile_catalogue()
+    assert [surface.losses.find_undecided_tick(0, Stream.RAW, tick) for tick in (0, 40)] == [0, 60]
