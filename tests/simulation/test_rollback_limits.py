@@ -1,0 +1,59 @@
+"""Histories that a rollback together with further faults still changes."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.model.control import RunState
+from runctl.model.gaps import list_gap_ranges
+from runctl.model.leases import WriterRole
+from runctl.runs.tables import RUNS
+from tests.simulation import scenario
+from tests.simulation.commands import Operator
+from tests.simulation.test_store_rollback import roll_back_store
+from tests.support.leases import STREAM, build_answers
+from tests.unit.log.test_commit import EXPIRED_HOLE, STEADY, build_record, decide_log
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a stop is forgotten if all power fails before an agent has synced it, and etcd and the controllers go back",
+)
+def test_stop_survives_a_blackout_that_rolls_back_every_disk_that_had_synced_it(monkeypatch):
+    async def play_blackout(cluster, oracle, _faults, _is_tolerated):
+        operator = Operator(cluster)
+        await cluster.boot()
+        await scenario.wait_until_capturing(cluster, operator)
+        await operator.start_run()
+        await asyncio.sleep(2)
+        snapshot = cluster.store.take_snapshot()
+        await operator.stop_run()
+        while (run := cluster.read_table(RUNS)[RUNS.build_key(1)]).state is not RunState.STOPPED:
+            await asyncio.sleep(0.001)
+        for name in cluster.nodes:
+            cluster.kill_server(name)
+        roll_back_store(cluster, oracle, snapshot)
+        for name in cluster.nodes:
+            cluster.start_node(name)
+        await scenario.wait_until_capturing(cluster, operator)
+        assert cluster.read_table(RUNS)[RUNS.build_key(1)].stop_tick == run.stop_tick, "the stop is forgotten"
+
+    monkeypatch.setattr(scenario, "play_scenario", play_blackout)
+    result = scenario.run_seed(1, is_tolerated=False)
+    assert not result.failure, result.failure
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="unacknowledged data replaces an untrimmed gap if etcd and the cell's controllers have both forgotten it",
+)
+def test_unacknowledged_data_does_not_replace_a_forgotten_gap():
+    decision = decide_log(STEADY, build_answers("ab", STEADY, 20), **EXPIRED_HOLE)
+    assert list_gap_ranges(decision.losses[STREAM]) == [(10, 20)]
+    record = build_record(WriterRole.RETIRED)
+    record = replace(record, leases=(replace(record.leases[0], writer=None),))
+    answers = build_answers("ab", record, held=[(0, 10), (20, 30)]) | build_answers("c", record, held=[(10, 20)])
+    assert decide_log(record, answers, expired_tick=25).copies == []
