@@ -15,4 +15,4 @@ After that it takes the generation for one that was lost before any agent had it
 
 **Test.** `tests/simulation/test_wiped_store.py::test_controllers_with_an_old_bundle_recover_the_spec_of_the_agents`.
 
-**Cost.** One new daemon request, which older agents refuse, and one round trip to each agent per recovery (not measured).
+**Cost.** One new daemon request, and one round trip to each agent per recovery (not measured).

@@ -18,9 +18,12 @@ from runctl.agent.monitor_protocol import build_socket_address
 from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
 from runctl.agent.startup import AGENT_LOCK_NAME, StartupError, find_port_conflicts
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
+from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes, select_spread_nodes
 from runctl.node.directories import ROOT_DIRECTORY
 from runctl.node.main import DAEMON_MODULES, LOG_FORMAT, build_context, set_process_title
+from runctl.node.peer_specs import fetch_peer_specs
+from runctl.node.spec_codec import pack_spec
+from runctl.transport.peers import PeerPool
 
 # The other kinds run on few servers and have heavy imports, which each loads after the fork.
 PRELOADED_KINDS = (NodeKind.READOUT, NodeKind.STORAGE)
@@ -65,12 +68,28 @@ def run_agent(
 
 async def _run_daemon(bootstrap_node: NodeSpec, settings: AgentSettings, fork_server: ForkServer) -> bool:
     cache = AgentCache(settings)
+    if not cache.record.marks.spec_generation:
+        await _fetch_applied_spec(bootstrap_node, settings, cache)
     node = cache.spec.nodes_by_name.get(bootstrap_node.name, bootstrap_node)
     if (address := cache.record.working_address) and find_port_conflicts([node]):
         # The declared address may be mistyped, and only a running agent can fetch its correction.
         node = next(iterate_server_nodes(replace(node.server, host=address.host, base_port=address.port)))
     context = build_context(node, cache.spec, settings.server_directory, settings.credentials_directory)
     return await Agent(context, settings, cache, fork_server).run()
+
+
+async def _fetch_applied_spec(node: NodeSpec, settings: AgentSettings, cache: AgentCache) -> None:
+    """The bundle of a wiped server can name etcd members and controllers that were replaced long ago."""
+    spec = cache.spec
+    agents = [agent for agent in spec.list_nodes(NodeKind.AGENT) if agent.name != node.name]
+    servers = [agent.server for agent in select_spread_nodes(agents, node.name)]
+    network = build_context(node, spec, settings.server_directory, settings.credentials_directory).network
+    with contextlib.closing(PeerPool(network)) as peers:
+        _, applied = await fetch_peer_specs(peers, servers, cache.record.generation)
+    applied_node = applied and applied.nodes_by_name.get(node.name)
+    # A server that is being added or moved starts from its bundle, which is newer.
+    if applied and applied_node and applied_node.address == node.address:
+        cache.set_spec(pack_spec(applied))
 
 
 def _configure_logging(path: Path) -> None:

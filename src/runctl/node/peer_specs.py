@@ -8,7 +8,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec, list_server_nodes
 from runctl.node.spec_codec import unpack_spec
 from runctl.protocol.processes import GetCachedSpec
-from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
 QUERY_TIMEOUT_S = 1.0
@@ -26,9 +26,6 @@ async def fetch_peer_specs(peers: PeerPool, servers: Iterable[ServerSpec], known
         [agent] = list_server_nodes(server, NodeKind.AGENT)
         try:
             return (await peers.call(agent.address, GetCachedSpec(known_generation), QUERY_TIMEOUT_S)).data
-        except RefusedError:
-            # An agent of release 0.3.0 or earlier does not handle the request.
-            return b""
         except TransportError:
             return None
 

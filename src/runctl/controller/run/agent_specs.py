@@ -12,7 +12,7 @@ from runctl.node.spec_codec import unpack_spec
 from runctl.protocol.membership import Register
 from runctl.protocol.processes import GetCachedSpec
 from runctl.transport.connection import Connection
-from runctl.transport.errors import RefusedError, UnreachableError
+from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
 
@@ -76,11 +76,8 @@ class AgentSpecs:
         """Return whether the agent has answered."""
         try:
             reply = await connection.call(GetCachedSpec(self.get_newest_spec().generation), QUERY_TIMEOUT_S)
-        except UnreachableError:
+        except TransportError:
             return False
-        except RefusedError:
-            # An agent of release 0.3.0 or earlier does not handle the request.
-            return True
         if reply.data and (spec := unpack_spec(reply.data)).generation > self.get_newest_spec().generation:
             logger.info("an agent has provided generation=%d of the spec", spec.generation)
             self._fetched_spec = spec
