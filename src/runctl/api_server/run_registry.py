@@ -68,6 +68,8 @@ class RunRegistry:
         self._dumps = RecordCache(self._context.store, DUMPS)
 
     async def _read_control(self) -> ControlRecord:
+        # An older store lacks the latest runs, and an export would call their data `not_requested`.
+        await self._context.get_service(StoreGuard).verify_store()
         control, version = (await self._context.store.get_keys([CONTROL.prefix, REGISTRY_VERSION.prefix])).entries
         if version.value != self._registry_version:
             self._registry_version = version.value

@@ -106,5 +106,7 @@ def test_restore_adds_an_archive_loss_only_if_the_store_has_no_account_of_it(
 def test_run_that_an_older_store_lacks_is_not_called_unknown(api):
     api.marks = HighWaterMarks(run_number=1)
     erase_store(api)
-    with pytest.raises(UnavailableError, match="older than the cluster"):
-        api.create_client(failover_timeout_s=0).get_run(1)
+    client = api.create_client(failover_timeout_s=0)
+    for read_runs in (lambda: client.get_run(1), client.list_runs):
+        with pytest.raises(UnavailableError, match="older than the cluster"):
+            read_runs()
