@@ -13,7 +13,8 @@ the damage, take the front-end links down for 3.58 s, and resume the controllers
 | 52dfffc | 3.6 s `storage_lost` | 3.6 s `frontend_down` each |
 | eb3f2df | 3.6 s `frontend_down` | The same |
 
-Each ran once. So no saved data is lost in this way: the ticks had never been produced, and only the reason was wrong. The original trial's logs no longer exist.
+Each ran once. So no saved data is lost in this way: the ticks had never been produced, and only the reason was wrong. That the original trial had this cause is an inference, since its logs no longer exist.
+A repetition of its command on 52dfffc, on three shared cores, drew no outage of that length, because the schedule depends on timing. It was stopped after five minutes, before its final check had ended.
 
 **Fix.** 6c7550b, which gives the reason only to the damaged ticks. The [review](evidence-review-storage.md) lists the other places that record `storage_lost`.
 

@@ -32,14 +32,16 @@ def read_directives(cluster):
     return cluster.read_table(DIRECTIVES)[DIRECTIVES.prefix]
 
 
-async def fail_copyset_with_unreported_ticks(cluster):
-    """Return slot 1's lease, its two stopped nodes, and a tick up to which they have acknowledged the slot's data."""
+async def fail_copyset_with_unreported_ticks(cluster, has_failed_disk=False):
+    """Return slot 1's lease, its two failed nodes, and a tick up to which they have acknowledged the slot's data."""
     lease, (_, *nodes) = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), faults.list_slot_nodes(cluster)
     with cut_writers(cluster, NodeKind.CONTROLLER):
         await asyncio.sleep(0.3)
         saved_tick = floor_to_grid(cluster.get_present_tick(), GRID_TICKS)
         await asyncio.sleep(0.3)
-        for node in nodes:
+        cluster.disks[nodes[0]].is_sync_failing = has_failed_disk
+        await asyncio.sleep(0.3)
+        for node in nodes[has_failed_disk:]:
             cluster.kill_node(node)
         with cut_power(cluster, cluster.list_names(NodeKind.READOUT)):
             faults.restart_nodes(cluster, cluster.list_controllers(FIRST_CELL))
@@ -69,6 +71,12 @@ async def copy_from_declared_node(cluster, _operator):
     update_directives(cluster, lost_nodes=(returning_node, destroyed_node))
     await check_ticks_are_committed(cluster, lease, saved_tick)
     assert read_directives(cluster).lost_nodes == (destroyed_node,)
+
+
+async def copy_from_declared_failed_disk(cluster, _operator):
+    lease, nodes, saved_tick = await fail_copyset_with_unreported_ticks(cluster, has_failed_disk=True)
+    update_directives(cluster, lost_nodes=tuple(nodes))
+    await check_ticks_are_committed(cluster, lease, saved_tick)
 
 
 async def stop_returned_node_before_its_copy(cluster):
@@ -125,7 +133,12 @@ def run_script(play_script):
 
 @pytest.mark.parametrize(
     "play_script",
-    [copy_from_declared_node, wait_for_returned_node_across_terms, copy_from_renamed_rack],
+    [
+        copy_from_declared_node,
+        copy_from_declared_failed_disk,
+        wait_for_returned_node_across_terms,
+        copy_from_renamed_rack,
+    ],
 )
 def test_unreported_ticks_on_one_node(play_script):
     run_script(play_script)
@@ -145,6 +158,24 @@ def test_a_failed_copy_is_repeated_with_another_target(unreachable_index):
             await check_ticks_are_committed(cluster, lease, saved_tick)
 
     run_script(play_script)
+
+
+def test_reboot_of_declared_failed_disks_loses_nothing_that_they_still_served():
+    async def play_script(cluster, _operator, extent):
+        nodes = tuple(list_nodes(extent))
+        with cut_nodes(cluster, cluster.disks, cluster.disks):
+            for node in nodes:
+                cluster.daemons[node].service.committer.mark_disk_failed(OSError("injected failure"))
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+            update_directives(cluster, lost_nodes=nodes)
+            await asyncio.sleep(0.1)
+            with cut_power(cluster, nodes):
+                await asyncio.sleep(6)
+        await asyncio.sleep(10)
+        assert not cluster.read_table(LOSSES)
+        check_copies(cluster, extent, 2)
+
+    run_storage_script(play_script)
 
 
 def test_no_loss_is_recorded_while_a_working_node_gives_no_inventory():

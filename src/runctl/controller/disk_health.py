@@ -27,7 +27,7 @@ DISK_CONDITIONS = {
     DiskState.FAILED: (
         Health.AT_RISK,
         "are out of service after a failed write or sync",
-        "replace each disk, or repair it and restart its storage process; until then, `runctl declare-lost` it",
+        "repair each disk and restart its storage process, or replace it once no copy is missing",
     ),
     DiskState.UNREACHABLE: (
         Health.AT_RISK,

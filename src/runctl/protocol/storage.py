@@ -110,6 +110,8 @@ class Fence(Request[FenceReply]):
     """Fences only accumulate (F2). They last until a restart, after which the boot ID refuses the same epochs."""
 
     entries: list[FenceEntry]
+    # A failed disk answers only if this is set, for a node that would otherwise count as empty.
+    is_declared_lost: bool = False
 
 
 class LogData(Message):

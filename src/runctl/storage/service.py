@@ -139,7 +139,7 @@ class StorageService:
         return EpochStatus(None if self.committer.is_disk_failed else self.boot_id, retired_epochs)
 
     def fence_slots(self, request: Fence) -> Awaitable[FenceReply]:
-        """The fences take effect before this returns. The result raises RefusedError if the disk has failed."""
+        """The fences take effect before this returns. An undeclared, failed disk's result raises RefusedError."""
         for entry in request.entries:
             self._fences.add_fence(entry)
             for _, end_epoch in entry.retired_epochs:
@@ -148,7 +148,8 @@ class StorageService:
 
     async def _build_fence_reply(self, request: Fence) -> FenceReply:
         await self.committer.flush_writes()
-        self.check_disk()
+        if not request.is_declared_lost:
+            self.check_disk()
         results = [
             [
                 self._describe_fenced_log((entry.slot, stream), entry.final_ticks.get(stream, MIN_TICK))

@@ -90,17 +90,12 @@ def is_node_state_unknown(membership: Membership, node: str) -> bool:
     return member.storage_report is None if member.is_alive else not membership.is_silence_conclusive()
 
 
-def is_node_serving(membership: Membership, node: str) -> bool:
-    member = membership.members.get(node)
-    return member is not None and member.is_serving_storage
-
-
 def list_destroyed_nodes(membership: Membership, directives: Directives) -> list[str]:
-    """Return the declared nodes that count as empty without an answer. One that works, or may work, must be asked."""
+    """Return the declared nodes that count as empty without an answer. One that responds, or may, must be asked."""
     return [
         node
         for node in directives.absent_nodes
-        if not is_node_serving(membership, node) and not is_node_state_unknown(membership, node)
+        if node not in membership.alive_nodes and not is_node_state_unknown(membership, node)
     ]
 
 

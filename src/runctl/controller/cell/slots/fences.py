@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from runctl.controller.servers.membership import Membership
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.log.fencing import FenceAnswer, list_blocking_nodes
+from runctl.model.directives import Directives
 from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.leases import Lease, SlotRecord, WriterRole
@@ -38,7 +39,14 @@ class SlotFence:
 
 
 class FenceSender:
-    def __init__(self, membership: Membership, work: WorkQueue, on_answer: Callable[[Iterable[SlotId]], None]) -> None:
+    def __init__(
+        self,
+        membership: Membership,
+        work: WorkQueue,
+        on_answer: Callable[[Iterable[SlotId]], None],
+        get_directives: Callable[[], Directives],
+    ) -> None:
+        self._get_directives = get_directives
         self._membership = membership
         self._clock = membership.clock
         self._work = work
@@ -129,7 +137,7 @@ class FenceSender:
 
     async def _fence_node(self, node: str, fences: list[SlotFence]) -> None:
         with contextlib.suppress(TransportError):
-            request = Fence([fence.entry for fence in fences])
+            request = Fence([fence.entry for fence in fences], node in self._get_directives().absent_nodes)
             reply = await self._membership.call_member(node, request, DISK_CALL_TIMEOUT_S)
             for fence, inventories in zip(fences, reply.results, strict=True):
                 replica = StorageReplica(node, reply.boot_id, fence.racks[node])

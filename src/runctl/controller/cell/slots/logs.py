@@ -72,7 +72,9 @@ class LogReconciler:
         self._membership = membership
         self._work = work = progress.work
         self._get_directives = get_directives
-        self._fences = FenceSender(membership, work, partial(self._queue_checks, priority=WorkPriority.FENCES))
+        self._fences = FenceSender(
+            membership, work, partial(self._queue_checks, priority=WorkPriority.FENCES), get_directives
+        )
         self._copying_slots: set[SlotId] = set()
         # By slot, the nodes to which a copy has failed since its last successful one.
         self._failed_targets: defaultdict[SlotId, set[str]] = defaultdict(set)
@@ -278,9 +280,11 @@ class LogReconciler:
     async def _copy_group(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
         """All `extents` have the same replicas."""
         nodes = list_storage_nodes(self._membership, self._get_directives())
-        # Any boot that has answered is a source, even if it is declared lost or its rack has been renamed.
+        # Any boot that has answered is a source, even if it has failed or is declared lost, or its rack is renamed.
         boots = {(replica.node, replica.boot_id) for replica in extents[0].replicas}
-        sources = list({node.rack: node for node in nodes if (node.name, node.boot_id) in boots}.values())
+        members = self._membership.members
+        alive = [replace(node, boot_id=members[node.name].incarnation) for node in nodes if members[node.name].is_alive]
+        sources = list({node.rack: node for node in alive if (node.name, node.boot_id) in boots}.values())
         if not sources:
             raise TransportError(f"none of its holders {format_names(sorted(node for node, _ in boots))} works")
         addresses = [node.address for node in sources]

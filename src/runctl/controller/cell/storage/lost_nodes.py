@@ -10,7 +10,7 @@ from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.storage.inventory import InventoryTracker
 from runctl.controller.cell.storage.replication import Replication
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import count_writable_domains, is_node_serving, list_destroyed_nodes
+from runctl.controller.servers.storage_nodes import can_keep_copies, count_writable_domains, list_destroyed_nodes
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, Transaction
@@ -88,16 +88,38 @@ class LostNodeHandler:
         """Record in etcd that a declared node works, so that no controller takes its next restart for its loss."""
         directives, revision = self._store.directives, self._store.mirror.get_view(DIRECTIVES).get_revision()
         nodes = tuple(
-            node for node in directives.lost_nodes if node in directives.returned_nodes or self._has_returned(node)
+            node
+            for node in directives.lost_nodes
+            if (self._may_be_needed(node) if node in directives.returned_nodes else self._has_returned(node))
         )
         if nodes != directives.returned_nodes:
             key, value = DIRECTIVES.build_key(), DIRECTIVES.encode(replace(directives, returned_nodes=nodes))
             await self._store.commit(Transaction({key: revision}, {key: value}))
 
     def _has_returned(self, node: str) -> bool:
-        """A node that failed just before its declaration still counts as alive, and a heartbeat may be in flight."""
-        min_heartbeat_time = self._declaration_times[node] + self._membership.timing.heartbeat_interval_s
-        return self._is_serving(node) and self._membership.members[node].last_heartbeat_time > min_heartbeat_time
+        """A failed disk counts too while it serves ticks that no working node has."""
+        member = self._membership.members.get(node)
+        if not (member and member.is_alive and member.storage_report):
+            return False
+        if member.storage_report.is_disk_failed:
+            all_sources = (part.list_sources() for parts in self._tracker.unsettled.values() for part in parts)
+            return any(
+                any(source.name == node for source in sources) and not any(map(can_keep_copies, sources))
+                for sources in all_sources
+            )
+        # A node that stopped just before its declaration still counts as alive, and a heartbeat may be in flight.
+        return member.last_heartbeat_time > self._declaration_times[node] + self._membership.timing.heartbeat_interval_s
+
+    def _may_be_needed(self, node: str) -> bool:
+        """Once nothing lists a returned node that does not work, `apply` may remove it without another declaration."""
+        if self._is_serving(node) or self._list_leased_slots(lambda replica: replica.node == node):
+            return True
+        return self._tracker.count_required_extents(node) > 0 or any(
+            copy.replica.node == node
+            for parts in self._tracker.unsettled.values()
+            for part in parts
+            for copy in part.copies
+        )
 
     async def apply_declarations(self, assessed_nodes: Sequence[str], expired_tick: Tick) -> None:
         """`assessed_nodes` are those that were declared lost before the tracker's latest refresh began.
@@ -128,12 +150,16 @@ class LostNodeHandler:
     async def _record_losses(self, lost_nodes: list[str], expired_tick: Tick) -> bool:
         """Return whether every loss was in the loss index already."""
         lost_extents: dict[LogId, list[Extent]] = {}
+        absent_nodes = self._store.directives.absent_nodes
         destroyed_nodes = list_destroyed_nodes(self._membership, self._store.directives)
 
         def is_lost(part: Replication) -> bool:
             """The declaration of a node that has returned covers only what its working disk reports to lack."""
-            working_nodes = [copy.node.name for copy in part.copies if copy.node and copy.node.boot_id is not None]
-            return part.is_lost([node for node in lost_nodes if node in destroyed_nodes or node in working_nodes])
+            responding_nodes = [copy.node for copy in part.copies if copy.node]
+            trusted_nodes = [
+                node.name for node in responding_nodes if node.boot_id is not None or node.name in absent_nodes
+            ]
+            return part.is_lost([node for node in lost_nodes if node in destroyed_nodes or node in trusted_nodes])
 
         for log, parts in self._tracker.unsettled.items():
             lost = [extent for part in parts if is_lost(part) for extent in part.extents]
@@ -177,7 +203,8 @@ class LostNodeHandler:
         return has_applied
 
     def _is_serving(self, node: str) -> bool:
-        return is_node_serving(self._membership, node)
+        member = self._membership.members.get(node)
+        return member is not None and member.is_serving_storage
 
     def _list_undecided_slots(self, node: str) -> list[SlotId]:
         return [
