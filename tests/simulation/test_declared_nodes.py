@@ -15,10 +15,11 @@ from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import floor_to_grid
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults, scenario
-from tests.simulation.commands import update_directives
+from tests.simulation.commands import Operator, update_directives
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power, cut_writers, is_listed
 from tests.simulation.test_storage_repair import (
     check_copies,
+    get_storage_conditions,
     list_nodes,
     read_listed_nodes,
     read_values,
@@ -86,7 +87,8 @@ async def stop_returned_node_before_its_copy(cluster):
         cluster.start_node(nodes[0])
         await asyncio.sleep(2)
         update_directives(cluster, lost_nodes=tuple(nodes))
-        await asyncio.sleep(2)
+        await asyncio.sleep(8)
+        assert "storage_copy_failed" in await get_storage_conditions(Operator(cluster))
         cluster.kill_node(nodes[0])
         faults.restart_nodes(cluster, cluster.list_controllers(FIRST_CELL))
         await asyncio.sleep(15)

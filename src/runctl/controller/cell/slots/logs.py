@@ -78,6 +78,8 @@ class LogReconciler:
         self._copying_slots: set[SlotId] = set()
         # By slot, the nodes to which a copy has failed since its last successful one.
         self._failed_targets: defaultdict[SlotId, set[str]] = defaultdict(set)
+        # Since when each slot's copies have been failing.
+        self._copy_failure_times: dict[SlotId, float] = {}
         # Their checks found another commit in progress, and are repeated when it changes the record.
         self._blocked_slots: set[SlotId] = set()
         table.request_listeners.append(self._queue_checks)
@@ -92,6 +94,15 @@ class LogReconciler:
             self._observe_record(SlotRecord(slot), record)
 
     def list_conditions(self) -> Iterator[Condition]:
+        overdue_time = self._membership.clock.time - self._membership.timing.eviction_timeout_s
+        if slots := tuple(sorted(slot for slot, time in self._copy_failure_times.items() if time < overdue_time)):
+            yield Condition(
+                key="storage_copy_failed",
+                health=Health.AT_RISK,
+                cause=f"slots {format_slots(slots)} have data on too few storage nodes, and it cannot be copied",
+                remedy="restore the storage servers and their links; see `runctl get storage`",
+                slots=slots,
+            )
         if waiting := self._fences.find_blocking_nodes(list_destroyed_nodes(self._membership, self._get_directives())):
             slots = tuple(sorted(waiting))
             servers = {node.removeprefix(f"{NodeKind.STORAGE}-") for nodes in waiting.values() for node in nodes}
@@ -246,6 +257,11 @@ class LogReconciler:
             self._fences.request_fence(decision.record, decision.fence)
         elif not decision.is_partial:
             self._fences.discard_answers(slot)
+            self._forget_copy_failures(slot)
+
+    def _forget_copy_failures(self, slot: SlotId) -> None:
+        self._failed_targets.pop(slot, None)
+        self._copy_failure_times.pop(slot, None)
 
     async def _copy_extents(self, slot: SlotId, copies: list[tuple[Stream, Extent]]) -> None:
         """Complete the copysets of data that a fence has found on too few nodes (F7)."""
@@ -255,11 +271,12 @@ class LogReconciler:
         try:
             for (stream, _), extents in groups.items():
                 await self._copy_group(slot, stream, extents)
-            self._failed_targets.pop(slot, None)
+            self._forget_copy_failures(slot)
             self._table.request_commit([slot])
         except TransportError as error:
             # New answers show a source that has failed or found its copy damaged.
             logger.warning("cannot copy the uncommitted data of slot=%d: %s", slot, error)
+            self._copy_failure_times.setdefault(slot, self._membership.clock.time)
             self._fences.discard_answers(slot)
         finally:
             self._copying_slots.remove(slot)
@@ -296,7 +313,7 @@ class LogReconciler:
             while (reply := await self._membership.call_member(node.name, request, DISK_CALL_TIMEOUT_S)).missing:
                 if not reply.copied_ticks:
                     raise TransportError(f"{node.name} could not read {reply.missing[0]} from any source")
-            self._failed_targets[slot].remove(node.name)
+            self._failed_targets[slot].discard(node.name)
             replicas.append(StorageReplica(node.name, reply.boot_id, node.rack))
         holders = tuple(sorted(replicas))
         self._progress.add_extents(slot, stream, [replace(extent, replicas=holders) for extent in extents])
