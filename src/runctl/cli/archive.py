@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from runctl.api.errors import BadInputError, CommandRefusedError
+from runctl.api.errors import BadInputError, CommandRefusedError, UnavailableError
 from runctl.cli.data import DumpOption, RunOption
 from runctl.cli.options import RequestIdOption, SearchOption, create_client
 from runctl.cli.output import print_result, print_table
@@ -53,7 +53,14 @@ def download_files(
         raise BadInputError("give file names, --run N or --dump N")
     client = create_client()
     groups = {f"run {number}": client.list_files(run_number=number) for number in run or ()}
-    groups |= {f"dump {number}": client.list_files(dump_number=number) for number in dump or ()}
+    # A later `mark-copied --dump` would also mark the files that are missing now, and `release` would delete them.
+    incomplete_numbers = []
+    for number in dump or ():
+        try:
+            groups[f"dump {number}"] = client.list_files(dump_number=number, require_archived=True)
+        except (CommandRefusedError, UnavailableError):
+            groups[f"dump {number}"] = client.list_files(dump_number=number)
+            incomplete_numbers.append(number)
     files = [client.get_file(name) for name in names or ()]
     for label, group in groups.items():
         if not group:
@@ -61,6 +68,11 @@ def download_files(
         files += group
     with show_transfer_progress("Downloading") as on_progress:
         report = client.download_files(files, output, on_progress)
+    if incomplete_numbers:
+        raise CommandRefusedError(
+            f"downloaded {format_count(len(report.files), 'file')}, but dump {incomplete_numbers[0]} is not known to "
+            "be completely archived; repeat this command until it succeeds, before `runctl mark-copied`"
+        )
     summary = f"Checked the SHA-256 of {format_count(len(report.files), 'file')} with {format_bytes(report.size_bytes)}"
     print_result(
         report, "\n".join([*report.files, f"{summary}; transferred {format_bytes(report.transferred_bytes)}."])

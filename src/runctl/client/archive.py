@@ -19,10 +19,21 @@ from runctl.client.download import Download
 
 class ArchiveMethods(ClientBase):
     def list_files(
-        self, *, run_number: int | None = None, dump_number: int | None = None, search: str | None = None
+        self,
+        *,
+        run_number: int | None = None,
+        dump_number: int | None = None,
+        search: str | None = None,
+        require_archived: bool = False,
     ) -> list[FileInfo]:
+        """With `require_archived`, a run or dump that is not completely archived raises CommandRefusedError."""
         files: list[FileInfo] = []
-        selection = {"run": run_number, "dump": dump_number, "search": search}
+        selection = {
+            "run": run_number,
+            "dump": dump_number,
+            "search": search,
+            "require_archived": require_archived or None,
+        }
         while page := self.get("/files", list[FileInfo], {**selection, "after": files[-1].name if files else None}):
             files += page
         return files

@@ -87,11 +87,17 @@ async def list_files(
     after: str = "",
     limit: RecordNumber | None = None,
     search: SearchText = "",
+    require_archived: bool = False,
 ) -> list[FileInfo]:
     """List one page of the file catalogue, starting after the name `after`. The last page is empty."""
     run_numbers, dump_numbers = (() if number is None else (number,) for number in (run, dump))
     names = () if name is None else (name,)
     selection = FileSelection(names, run_numbers, dump_numbers) if names or run_numbers or dump_numbers else None
+    if selection and require_archived and not after:
+        # A dry run changes nothing, and is refused if files will still be added to the run or dump.
+        await context.controller.call(
+            MarkFilesCopied(selection, OffsiteCopy("", "", 0.0), is_dry_run=True), _LIST_TIMEOUT_S
+        )
     files: list[FileInfo] = []
     while len(files) < (limit or 1):
         page = await context.controller.call(GetArchiveFiles(selection, after), _LIST_TIMEOUT_S)
