@@ -38,6 +38,8 @@ class ProcessSnapshot:
     is_dump_in_progress: bool = False
     # For each process whose declared version has failed: the version that its replicas run instead.
     fallback_versions: Mapping[str, ProcessSpec] = field(default_factory=dict)
+    # For each process that has one: the last version that is known to work.
+    good_versions: Mapping[str, ProcessSpec] = field(default_factory=dict)
     # The processes that have replicas of a version that is not known to work.
     unproven_processes: Container[str] = ()
     # Whether the named replica works, so that a rollout may take down another one.
@@ -165,20 +167,17 @@ def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
 
 def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
     template = snapshot.get_target_version(process)
-    if not (causes := _select_replicas(snapshot, process, plan)):
+    if not (selected := _select_replicas(snapshot, process, plan)):
         _spread_replicas(snapshot, process, loads, plan)
         return
     eligible = {server.name: server for server in snapshot.list_eligible_servers(process)}
     free_servers = loads.iterate_servers(eligible.values(), template)
     are_all_returning = all(server in snapshot.returning_servers for server in eligible)
-    for index, cause in causes.items():
+    for index, (version, cause) in selected.items():
         old = snapshot.replicas.get(format_replica_name(process.name, index))
         if old and old.server in snapshot.lost_servers and are_all_returning:
             continue
-        version, servers = template, free_servers
-        # Only a step of the rollout changes a replica's version, so a lost server does not spread a bad one.
-        if old and old.process != template and old.server in snapshot.lost_servers:
-            version, servers = old.process, loads.iterate_servers(eligible.values(), old.process)
+        servers = free_servers if version == template else loads.iterate_servers(eligible.values(), version)
         can_stay = old and old.server in eligible and loads.has_room(eligible[old.server], version, old.process)
         if server := old.server if old and can_stay else next(servers, None):
             if old:
@@ -224,18 +223,23 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
         plan.placements.append(ReplicaPlacement(template, newest.index, target, "all replicas shared a server"))
 
 
-def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan) -> dict[int, str]:
-    """Return the indexes of the replicas that need a new record now, each with its cause."""
+def _select_replicas(
+    snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan
+) -> dict[int, tuple[ProcessSpec, str]]:
+    """Return the indexes of the replicas that need a new record now, each with its version and its cause.
+
+    Only a step of the rollout changes a replica's version, so that a fault does not spread a bad one.
+    """
     template = snapshot.get_target_version(process)
     names = list_replica_names(process)
-    selected: dict[int, str] = {}
+    selected: dict[int, tuple[ProcessSpec, str]] = {}
     outdated: dict[int, str] = {}
     for index, name in enumerate(names):
         replica = snapshot.replicas.get(name)
         if replica is None:
-            selected[index] = "it is declared"
+            selected[index] = template, "it is declared"
         elif replica.server in snapshot.lost_servers or replica.server not in snapshot.spec.servers_by_name:
-            selected[index] = "its server was lost"
+            selected[index] = replica.process, "its server was lost"
         elif replica.server in snapshot.draining_servers:
             outdated[index] = "its server is draining"
         elif replica.process != template:
@@ -244,11 +248,30 @@ def _select_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, plan: Proc
             outdated[index] = "its placement changed"
     plan.is_converged &= not (selected or outdated)
     if outdated and not snapshot.is_dump_in_progress:
-        # A replica that no server can take must not stall the rollout of the others.
-        placed = ((index, name) for index, name in enumerate(names) if name in snapshot.replicas)
-        unavailable = {index for index, name in placed if not snapshot.is_available(name)}
-        budget = max(1, int(ROLLOUT_FRACTION * process.replicas)) - len(unavailable)
-        for index, cause in outdated.items():
-            if index in unavailable or (budget := budget - 1) >= 0:
-                selected[index] = cause
+        for index, version in _select_step(snapshot, process, outdated):
+            selected[index] = version, outdated[index]
     return selected
+
+
+def _select_step(
+    snapshot: ProcessSnapshot, process: ProcessSpec, outdated_indexes: Container[int]
+) -> Iterator[tuple[int, ProcessSpec]]:
+    """Yield the index and the next version of each outdated replica that may be replaced now."""
+    template, good_version = snapshot.get_target_version(process), snapshot.good_versions.get(process.name)
+    # A replica that no server can take must not stall the rollout of the others.
+    placed = [snapshot.replicas[name] for name in list_replica_names(process) if name in snapshot.replicas]
+    unavailable = {replica.index: replica for replica in placed if not snapshot.is_available(replica.name)}
+    step_size = max(1, int(ROLLOUT_FRACTION * process.replicas))
+    stop_budget = step_size - len(unavailable)
+    # A replica of the good version that has just moved or exited is about to work, so it counts toward the step too.
+    upgrade_budget = step_size - sum(replica.process != good_version for replica in unavailable.values())
+    for replica in placed:
+        if replica.index not in outdated_indexes:
+            continue
+        if replica.index not in unavailable and (stop_budget := stop_budget - 1) < 0:
+            continue
+        is_upgrade = replica.process == good_version != template
+        if not is_upgrade or (upgrade_budget := upgrade_budget - 1) >= 0:
+            yield replica.index, template
+        elif replica.server in snapshot.draining_servers:
+            yield replica.index, replica.process

@@ -158,6 +158,7 @@ class ReplicaReconciler:
             draining_servers=self._store.directives.draining_servers,
             is_dump_in_progress=self._store.control.is_dump_in_progress,
             fallback_versions=assessment.fallback_versions,
+            good_versions=assessment.good_versions,
             unproven_processes=assessment.unproven_processes,
             is_available=lambda name: name not in unproven and self._is_working(name),
         )

@@ -22,6 +22,7 @@ class RolloutAssessment:
     unproven_replicas: set[str] = field(default_factory=set)
     unproven_processes: set[str] = field(default_factory=set)
     fallback_versions: dict[str, ProcessSpec] = field(default_factory=dict)
+    good_versions: dict[str, ProcessSpec] = field(default_factory=dict)
     # Whether some declared version is neither good nor failed yet.
     is_undecided: bool = False
 
@@ -55,6 +56,8 @@ class RolloutRecorder:
             changes[process.name] = record
             if record == (self._view.get(process.name) or RolloutRecord()):
                 del changes[process.name]
+            if record.good_version:
+                assessment.good_versions[process.name] = record.good_version
             if unproven:
                 assessment.unproven_replicas |= unproven
                 assessment.unproven_processes.add(process.name)

@@ -1,0 +1,58 @@
+"""Each replica is treated as the version that it runs, which need not be the declared one."""
+
+import os
+import signal
+
+import pytest
+
+from tests.support.declared_processes import (
+    build_shell_process,
+    declare_processes,
+    wait_for_replica,
+    wait_for_replicas,
+)
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_cluster):
+    return start_module_cluster("small", {"processes": []})
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    yield module_cluster
+    declare_processes(module_cluster)
+    wait_for_replicas(module_cluster)
+    if module_cluster.client.get_status().partitions[0].state == "running":
+        module_cluster.client.stop_run()
+    module_cluster.wait_until_healthy()
+
+
+def list_condition_keys(cluster):
+    return [condition.key for condition in cluster.client.get_status().conditions]
+
+
+def halt_rollout(cluster, good_version, changes):
+    """Return when the only replica runs `good_version` again, after the version with `changes` has failed."""
+    name = good_version["name"]
+    declare_processes(cluster, good_version)
+    old = wait_for_replicas(cluster)[f"{name}-0"]
+    declare_processes(cluster, good_version | changes)
+    wait_until(lambda: f"rollout_halted/{name}" in list_condition_keys(cluster), timeout_s=60)
+    wait_for_replica(cluster, old.name, lambda replica: replica.epoch > old.epoch + 1 and replica.state == "running")
+
+
+def test_exit_of_a_good_replica_does_not_give_it_an_unproven_version(cluster):
+    readiness = {"command": ["sleep", "1"], "timeout_s": 30}
+    good = build_shell_process("pair", "exec sleep 1000", replicas=2, readiness=readiness)
+    declare_processes(cluster, good)
+    old = wait_for_replicas(cluster)
+    declare_processes(cluster, good | {"readiness": {"command": ["false"]}})
+    wait_for_replica(cluster, "pair-0", lambda replica: replica.epoch > old["pair-0"].epoch)
+    os.kill(old["pair-1"].pid, signal.SIGKILL)
+    epoch = old["pair-1"].epoch
+    restarted = wait_for_replica(
+        cluster, "pair-1", lambda new: new.epoch != epoch or (new.restart_count and new.state == "running")
+    )
+    assert restarted.epoch == epoch
