@@ -14,9 +14,12 @@ from runctl.api_server.locks import check_control_lock
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.keys import SPEC
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.store import StoreUnavailableError
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition, format_slots
 from runctl.model.names import parse_slots
+from runctl.model.processes import ReplicaRecord
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.change import ControlChange
@@ -63,11 +66,13 @@ async def commit_control_command(
         partitions = await resolve_target() if resolve_target else ()
         lock_compares = await check_control_lock(context, principal, partitions)
         control, revision = await read_control_for_change(context, kind not in DUMP_INDEPENDENT_KINDS)
+        # A command that needs health may start a run, which must know the processes that follow run state.
+        replicas = await _read_replicas(context) if needs_health else []
         # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
         conditions = await _fetch_conditions(context, control or ControlRecord()) if needs_health else []
         clock = context.clock
         present_tick = clock.get_confirmed_tick() if clock.get_present_tick() else await fetch_present_tick(context)
-        change = ControlChange(control, context.spec, present_tick, principal.name)
+        change = ControlChange(control, context.spec, present_tick, principal.name, replicas)
         spec_revision = context.mirror.get_view(SPEC).get_revision()
         compares = {**change.build_transaction(revision, spec_revision).compares, **lock_compares}
         try:
@@ -128,6 +133,13 @@ async def fetch_present_tick(context: ApiContext) -> Tick | None:
     return max(present_ticks or (saved_ticks if has_all_cells else []), default=None)
 
 
+async def _read_replicas(context: ApiContext) -> list[ReplicaRecord]:
+    if not context.spec.processes:
+        return []
+    entries = (await context.store.get_range(REPLICAS.prefix, REPLICAS.prefix_end)).entries
+    return [REPLICAS.decode(entry.value) for entry in entries if entry.value]
+
+
 def get_mirrored_control(context: ApiContext) -> ControlRecord:
     return context.mirror.get_view(CONTROL).get() or ControlRecord()
 
@@ -136,7 +148,21 @@ async def wait_for_transition(
     context: ApiContext, partition: str, is_finished: Callable[[ControlRecord], bool]
 ) -> bool:
     """Return whether `is_finished` became true in time. It may be given a record from before the command."""
-    timeout_s = 2 * max(SAVE_TIMEOUT_S, compute_process_timeout(context.spec, partition)) + WAIT_MARGIN_S
+    declared_timeout_s = compute_process_timeout(context.spec, [], partition)
+    if await _wait_for_control(context, is_finished, declared_timeout_s):
+        return True
+    # A replica that still runs another version may have a longer timeout.
+    try:
+        timeout_s = compute_process_timeout(context.spec, await _read_replicas(context), partition)
+    except StoreUnavailableError:
+        return False
+    return timeout_s > declared_timeout_s and await _wait_for_control(context, is_finished, timeout_s)
+
+
+async def _wait_for_control(
+    context: ApiContext, is_finished: Callable[[ControlRecord], bool], process_timeout_s: float
+) -> bool:
+    timeout_s = 2 * max(SAVE_TIMEOUT_S, process_timeout_s) + WAIT_MARGIN_S
     remaining_s = timeout_s
     while not await context.mirror.changed.wait_until(lambda: is_finished(get_mirrored_control(context)), remaining_s):
         # The timeout of a deferred transition starts when it takes effect.

@@ -1,5 +1,6 @@
 """Replicas of declared processes, and the transitions through which they follow run state."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 
 from msgspec import Struct
@@ -115,6 +116,36 @@ def find_followed_partition(spec: ClusterSpec, process: ProcessSpec) -> str | No
     if not process.follows_run_state or not spec.partitions:
         return None
     return process.partition or spec.partitions[0].name
+
+
+def find_process_modules(spec: ClusterSpec, versions: Iterable[ProcessSpec]) -> tuple[str, ...] | None:
+    """Return the modules of the partitions that `versions` name, or None if one of them belongs to all partitions."""
+    if None in (names := {version.partition for version in versions}):
+        return None
+    return tuple(module for partition in spec.partitions if partition.name in names for module in partition.modules)
+
+
+def apply_version(process: ProcessSpec, version: ProcessSpec) -> ProcessSpec:
+    """Return `version` with those settings of `process` that can change while its replicas keep running."""
+    return replace(
+        version,
+        replicas=process.replicas,
+        placement=process.placement,
+        required=process.required,
+        order=process.order,
+        min_ready_s=process.min_ready_s,
+        ready_timeout_s=process.ready_timeout_s,
+    )
+
+
+def build_replica_specs(spec: ClusterSpec, replicas: Iterable[ReplicaRecord]) -> dict[str, ProcessSpec]:
+    """Return each declared replica's settings by name. They are not the declared ones in an unfinished rollout."""
+    versions = {replica.name: replica.process for replica in replicas}
+    return {
+        name: apply_version(process, versions.get(name, process))
+        for process in spec.processes
+        for name in list_replica_names(process)
+    }
 
 
 def list_replica_names(process: ProcessSpec) -> list[str]:

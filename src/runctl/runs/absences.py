@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from runctl.model.control import ProcessAbsence, RunRecord
 from runctl.model.identifiers import RunNumber
-from runctl.model.processes import find_followed_partition, list_replica_names
+from runctl.model.processes import ReplicaRecord, build_replica_specs, find_followed_partition
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, Tick, to_ticks
 from runctl.runs.change import ControlChange
@@ -44,12 +44,11 @@ class ReplicaObservation(NamedTuple):
     run_number: RunNumber | None = None
 
 
-def list_requirements(spec: ClusterSpec) -> dict[str, ProcessRequirement]:
+def list_requirements(spec: ClusterSpec, replicas: Iterable[ReplicaRecord]) -> dict[str, ProcessRequirement]:
     return {
         name: ProcessRequirement(process.partition, find_followed_partition(spec, process))
-        for process in spec.processes
+        for name, process in build_replica_specs(spec, replicas).items()
         if process.required
-        for name in list_replica_names(process)
     }
 
 

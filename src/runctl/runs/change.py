@@ -1,6 +1,7 @@
 """One change to the control record: transitions edit it without I/O, and it becomes one transaction."""
 
 import time
+from collections.abc import Collection
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from runctl.etcd.keys import EVENTS, SPEC, build_event_key
 from runctl.etcd.store import Transaction
 from runctl.model.control import AlertRecord, CaptureRecord, ControlRecord, DumpRecord, ProcessTarget, RunRecord
 from runctl.model.events import Event
+from runctl.model.processes import ReplicaRecord
 from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, ceil_to_grid, subtract_ranges, to_ticks
@@ -27,9 +29,18 @@ MAX_CLOCK_LEAD_S = 3.0
 class ControlChange:
     """A transition that is not allowed raises RefusedError, and the caller discards the change."""
 
-    def __init__(self, control: ControlRecord | None, spec: ClusterSpec, present_tick: Tick | None, actor: str) -> None:
+    def __init__(
+        self,
+        control: ControlRecord | None,
+        spec: ClusterSpec,
+        present_tick: Tick | None,
+        actor: str,
+        replicas: Collection[ReplicaRecord] = (),
+    ) -> None:
         self.original = self.control = control or ControlRecord()
         self.spec = spec
+        # A replica that is not among these counts as running the declared version.
+        self.replicas = replicas
         self.present_tick = present_tick
         self.actor = actor
         self.events: list[Event] = []

@@ -1,6 +1,6 @@
 """The state machine of a partition and its runs."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
@@ -20,7 +20,7 @@ from runctl.model.control import (
 from runctl.model.formatting import format_duration, format_tick
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import RunNumber
-from runctl.model.processes import find_followed_partition
+from runctl.model.processes import ReplicaRecord, build_replica_specs, find_followed_partition
 from runctl.model.spec import ClusterSpec, PartitionSpec
 from runctl.model.ticks import MAX_TICK, Tick, ceil_to_grid, clip_ranges, to_ticks
 from runctl.runs.change import ControlChange
@@ -46,10 +46,10 @@ def get_partition_spec(spec: ClusterSpec, name: str) -> PartitionSpec:
     return next(partition for partition in spec.partitions if partition.name == name)
 
 
-def compute_process_timeout(spec: ClusterSpec, name: str) -> float:
+def compute_process_timeout(spec: ClusterSpec, replicas: Iterable[ReplicaRecord], name: str) -> float:
     """Return how long a transition of partition `name` waits for declared processes; 0 if none takes part."""
     timeouts_by_order: dict[int, float] = {}
-    for process in spec.processes:
+    for process in build_replica_specs(spec, replicas).values():
         if process.partition in (None, name) and (process.required or process.follows_run_state):
             timeouts_by_order[process.order] = max(
                 process.transition_timeout_s, timeouts_by_order.get(process.order, 0)
@@ -323,7 +323,7 @@ def apply_due_transitions(change: ControlChange, name: str, list_conditions: Cal
     if not run.settings.rolls_over and not partition.queue:
         _request_stop(change, run, "duration", due_tick)
     # A required process that is still starting this run would skip the next one.
-    elif partition.finished_sequence < partition.sequence and _has_required_follower(change.spec, name):
+    elif partition.finished_sequence < partition.sequence and _has_required_follower(change, name):
         return
     # A rollover would undo an operator's pause, so it waits for the resume.
     elif run.state is RunState.RUNNING and not _describe_new_run_refusal(change, name, list_conditions()):
@@ -393,10 +393,10 @@ def _pop_queue(change: ControlChange, name: str) -> RunSettings | None:
     return queue[0]
 
 
-def _has_required_follower(spec: ClusterSpec, name: str) -> bool:
+def _has_required_follower(change: ControlChange, name: str) -> bool:
     return any(
-        process.required and process.replicas and find_followed_partition(spec, process) == name
-        for process in spec.processes
+        process.required and find_followed_partition(change.spec, process) == name
+        for process in build_replica_specs(change.spec, change.replicas).values()
     )
 
 
@@ -497,7 +497,7 @@ def _roll_over_run(
     if not isinstance(settings, QueuedRun) and settings.run_type not in change.spec.run_types_by_name:
         # A run whose type has left the configuration file repeats with its parameters.
         configuration = partition.target.configuration
-    if configuration != partition.target.configuration and _has_required_follower(change.spec, run.partition):
+    if configuration != partition.target.configuration and _has_required_follower(change, run.partition):
         queued_run = settings if isinstance(settings, QueuedRun) else _assign_queue_id(change, run.partition, settings)
         change.update_partition(run.partition, queue=(queued_run, *partition.queue), is_start_pending=True)
         _request_stop(change, run, end_reason, due_tick)

@@ -6,8 +6,10 @@ import signal
 import pytest
 
 from tests.support.declared_processes import (
+    build_shell_follower,
     build_shell_process,
     declare_processes,
+    list_replicas,
     wait_for_replica,
     wait_for_replicas,
 )
@@ -56,3 +58,20 @@ def test_exit_of_a_good_replica_does_not_give_it_an_unproven_version(cluster):
         cluster, "pair-1", lambda new: new.epoch != epoch or (new.restart_count and new.state == "running")
     )
     assert restarted.epoch == epoch
+
+
+def test_good_version_gets_no_transitions_of_the_failed_declaration(cluster):
+    good = build_shell_process("plain", "exec sleep 1000", required=True, ports=["data"])
+    halt_rollout(cluster, good, {"command": ["false"], "follows_run_state": True, "ports": ["renamed"]})
+    cluster.wait_until_healthy()
+    cluster.client.start_run()
+    assert [address.replica for address in cluster.client.resolve_process("plain", "data")] == ["plain-0"]
+
+
+def test_good_version_must_configure_although_the_failed_declaration_need_not(cluster):
+    good = build_shell_follower("slow", "configure", "sleep 4; echo ok >&3", required=True, transition_timeout_s=30)
+    halt_rollout(cluster, good, {"command": ["false"], "follows_run_state": False, "transition_timeout_s": 1})
+    cluster.client.scrap_partition()
+    cluster.wait_until_healthy()
+    cluster.client.configure_partition()
+    assert list_replicas(cluster)["slow-0"].run_state == "configured"

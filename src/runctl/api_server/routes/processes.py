@@ -26,10 +26,10 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.locks import check_all_control_locks, check_control_lock
 from runctl.etcd.keys import DIRECTIVES
-from runctl.etcd.process_tables import RESTART
+from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
-from runctl.model.processes import RestartRecord, list_replica_names
+from runctl.model.processes import RestartRecord
 from runctl.protocol.processes import GetProcesses, GetReplicas, ProcessState, ProcessStatus, ReadOutput, RestartProcess
 from runctl.transport.errors import UnreachableError
 
@@ -71,10 +71,12 @@ async def resolve_process(
     processes = {process.name: process for process in spec.processes}
     if name not in processes:
         raise NotFoundError(describe_unknown_name("declared process", name, processes))
-    if not processes[name].ports:
+    statuses = (await context.controller.call(GetReplicas(name))).processes
+    # A replica that still runs another version may have other ports.
+    if not (port_names := sorted({*processes[name].ports, *(port for status in statuses for port in status.ports)})):
         raise NotFoundError(f"process {name} has no addresses; list port names in its `ports`")
-    if port_name not in (None, *processes[name].ports):
-        raise NotFoundError(describe_unknown_name("port", str(port_name), processes[name].ports))
+    if port_name not in (None, *port_names):
+        raise NotFoundError(describe_unknown_name("port", str(port_name), port_names))
     return [
         ReplicaAddress(
             replica=status.name,
@@ -85,7 +87,7 @@ async def resolve_process(
             host=server.host,
             port=port,
         )
-        for index, status in enumerate((await context.controller.call(GetReplicas(name))).processes)
+        for index, status in enumerate(statuses)
         if status.state is ProcessState.RUNNING and (server := spec.servers_by_name.get(status.server or ""))
         for key, port in status.ports.items()
         if port_name in (None, key)
@@ -124,9 +126,9 @@ async def restart_process(
 
     async def decide_restart() -> Decision[ProcessInfo]:
         status = await _fetch_status(context, name)
-        partition = next((spec.partition for spec in context.spec.processes if name in list_replica_names(spec)), None)
-        if partition:
-            compares = await check_control_lock(context, principal, [partition])
+        replica, _ = await context.read_record(REPLICAS, name)
+        if replica and replica.process.partition:
+            compares = await check_control_lock(context, principal, [replica.process.partition])
         else:
             compares = await check_all_control_locks(context, principal)
         control, _ = await read_control_for_change(context)

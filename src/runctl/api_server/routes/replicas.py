@@ -19,7 +19,7 @@ from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction, compute_pre
 from runctl.model.followers import EMPTY_STATE, Checkpoint, UnreadRanges, assign_slots, redistribute_slots
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.processes import ReplicaRecord
+from runctl.model.processes import ReplicaRecord, find_process_modules
 from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, to_ticks
@@ -35,7 +35,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
     reply = CheckpointInfo(unread={}, state=EMPTY_STATE)
 
     async def build_transaction(replica: ReplicaRecord) -> Transaction:
-        assignment = _assign_selected_slots(context.spec, replica.process.name, request.slots)
+        assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots)
         share = {slot for slot, index in assignment.items() if index == replica.index}
         key = CHECKPOINTS.build_key(replica.process.name, replica.index)
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
@@ -64,7 +64,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
 async def get_slot_share(context: Context, principal: AnyRole, slots: str | None = None) -> SlotShare:
     """Return the calling replica's share of the slots as on a first start. This needs no etcd, and stores nothing."""
     process_name, _, index = _require_replica(principal).replica.rpartition("-")
-    assignment = _assign_selected_slots(context.spec, process_name, slots)
+    assignment = _assign_selected_slots(context.spec, process_name, None, slots)
     initial_tick = await _fetch_initial_tick(context)
     unread = {slot: [(initial_tick, MAX_TICK)] for slot in assignment if assignment[slot] == int(index)}
     present_tick = context.clock.get_confirmed_tick()
@@ -128,15 +128,15 @@ async def _commit_as_replica(
     raise UnavailableError(f"etcd did not confirm the write of process {principal.replica}; it is safe to repeat it")
 
 
-def _assign_selected_slots(spec: ClusterSpec, process_name: str, selection: str | None) -> dict[SlotId, int]:
+def _assign_selected_slots(
+    spec: ClusterSpec, process_name: str, replica: ReplicaRecord | None, selection: str | None
+) -> dict[SlotId, int]:
     process = next((process for process in spec.processes if process.name == process_name), None)
     if process is None or not process.replicas:
         raise UnavailableError(f"generation {spec.generation} declares no replica of process {process_name}")
     if selection is None:
-        modules = {
-            name for partition in spec.partitions if partition.name == process.partition for name in partition.modules
-        }
-        slots = {slot.slot for slot in spec.slots if process.partition is None or slot.module in modules}
+        modules = find_process_modules(spec, [replica.process if replica else process])
+        slots = {slot.slot for slot in spec.slots if modules is None or slot.module in modules}
     elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)):
         raise NotFoundError(f"none of slots {selection[:100]} exists; the slots are {format_slots(spec.slots_by_id)}")
     return assign_slots(slots, process.replicas)

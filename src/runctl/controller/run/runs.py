@@ -14,9 +14,11 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import SPEC
+from runctl.etcd.process_tables import REPLICAS
 from runctl.frontend.clock import DetectorClock
 from runctl.model.control import ControlRecord, PartitionState, RunState
 from runctl.model.health import Condition, Health, format_names
+from runctl.model.processes import build_replica_specs
 from runctl.model.ticks import to_seconds
 from runctl.node.signals import Signal
 from runctl.runs import transitions
@@ -59,7 +61,8 @@ class RunReconciler:
             # Without a present tick nothing becomes due: an unrecorded alert may extend a dump, or defer a timed stop.
             # An unconfirmed clock may be far ahead, and no later transition can precede a tick that is taken from it.
             present_tick = None if self._alerts.may_have_unrecorded_alerts() else self._clock.get_confirmed_tick()
-            change = ControlChange(control, self._membership.spec, present_tick, self._store.controller_name)
+            replicas = self._store.mirror.get_view(REPLICAS).values.values()
+            change = ControlChange(control, self._membership.spec, present_tick, self._store.controller_name, replicas)
             self._decide_change(change)
             if not change.is_empty and not await self._may_precede_alert(change):
                 # Commands wait for this commit, so a finished transition outlives a blackout that rolls etcd back.
@@ -104,7 +107,7 @@ class RunReconciler:
             return
         if self._transition_starts.get(name, (0, now))[0] != partition.sequence:
             self._transition_starts[name] = partition.sequence, now
-        timeout_s = transitions.compute_process_timeout(change.spec, name)
+        timeout_s = transitions.compute_process_timeout(change.spec, change.replicas, name)
         report = self._transitions.get_report(name, partition.sequence)
         failures = list(report.failures) if report else []
         is_configuring = partition.state is PartitionState.CONFIGURING
@@ -114,7 +117,8 @@ class RunReconciler:
                 return
             # Configuring never succeeds without a report that every required process is ready.
             is_required = any(
-                process.required and process.partition in (None, name) for process in change.spec.processes
+                process.required and process.partition in (None, name)
+                for process in build_replica_specs(change.spec, change.replicas).values()
             )
             names = format_names(report.pending) if report else "(unknown)"
             failures.append(ProcessFailure(names, f"no answer within {timeout_s:g} s", is_required))

@@ -80,7 +80,7 @@ class AbsenceObserver:
         self._clock_offset = present_tick - to_ticks(self._loop.time())
         if self._needs_scan:
             self._needs_scan = False
-            self._tracker.set_requirements(list_requirements(change.spec))
+            self._tracker.set_requirements(list_requirements(change.spec, self._agents.replicas.values()))
             self._observe_replicas(self._tracker.requirements)
         while self._outages:
             outage = self._outages.popleft()

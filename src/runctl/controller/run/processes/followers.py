@@ -26,11 +26,10 @@ from runctl.model.followers import (
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address, CellId, SlotId
-from runctl.model.processes import format_replica_name
+from runctl.model.processes import find_process_modules, format_replica_name
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds, to_ticks
 from runctl.protocol.cells import FollowerLags, MeasureFollowerLags
 from runctl.runs.exclusions import collect_slots, list_active_exclusions
-from runctl.runs.transitions import get_partition_spec
 from runctl.transport.errors import TransportError
 
 SCAN_INTERVAL_S = 1.0
@@ -187,10 +186,11 @@ class FollowerMonitor:
         for process in spec.processes:
             if late := [status for status in behind if status.process == process.name]:
                 names = [status.name for status in late]
+                records = map(self._mirror.get_view(REPLICAS).get, names)
                 yield Condition(
                     key=f"follower_behind/{process.name}",
                     health=Health.DEGRADED if process.required else Health.HEALTHY,
-                    modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
+                    modules=find_process_modules(spec, (record.process if record else process for record in records)),
                     cause=f"process {format_names(names)} has not processed "
                     f"{max(status.lag_s for status in late):.0f} s of data",
                     remedy=f"read its output with `runctl logs {names[0]}`; if it is too slow, add replicas",

@@ -7,15 +7,10 @@ from collections.abc import Callable, Collection, Container, Iterable, Iterator,
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from runctl.model.health import format_names
-from runctl.model.processes import ReplicaRecord, format_replica_name, list_replica_names
+from runctl.model.processes import ReplicaRecord, apply_version, format_replica_name, list_replica_names
 from runctl.model.spec import (
-    DEFAULT_MIN_READY_S,
-    DEFAULT_READY_TIMEOUT_S,
     ClusterSpec,
-    PlacementSpec,
     ProcessSpec,
     ServerSpec,
 )
@@ -77,15 +72,7 @@ class ProcessPlan:
 
 def build_template(process: ProcessSpec) -> ProcessSpec:
     """Return `process` without the settings that can change while its replicas keep running."""
-    return replace(
-        process,
-        replicas=1,
-        placement=PlacementSpec(),
-        required=False,
-        order=0,
-        min_ready_s=DEFAULT_MIN_READY_S,
-        ready_timeout_s=DEFAULT_READY_TIMEOUT_S,
-    )
+    return apply_version(ProcessSpec(name=process.name, command=process.command), process)
 
 
 def list_pinned_replicas(

@@ -10,7 +10,7 @@ from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
-from runctl.model.processes import list_replica_names
+from runctl.model.processes import find_process_modules, list_replica_names
 from runctl.model.spec import ProcessSpec
 from runctl.node.shared_fetch import share_replies
 from runctl.protocol.processes import (
@@ -21,7 +21,6 @@ from runctl.protocol.processes import (
     ProcessStatusList,
     RestartProcess,
 )
-from runctl.runs.transitions import get_partition_spec
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
@@ -114,12 +113,13 @@ class ProcessService:
         if not (failing := [status for status in statuses if status.state in states]):
             return None
         cause, remedy = describe_outage(failing)
+        records = (self._agents.replicas.get(status.name) for status in failing)
         return Condition(
             key=f"process_down/{process.name}",
             health=Health.DEGRADED if process.required else Health.HEALTHY,
             cause=f"{'required' if process.required else 'optional'} process {cause}",
             remedy=remedy,
-            modules=get_partition_spec(spec, process.partition).modules if process.partition else None,
+            modules=find_process_modules(spec, (record.process if record else process for record in records)),
             subjects=tuple(status.name for status in failing),
         )
 

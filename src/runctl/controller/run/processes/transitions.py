@@ -17,8 +17,8 @@ from runctl.model.processes import (
     DesiredRunState,
     ReplicaRecord,
     RunDetails,
+    build_replica_specs,
     find_followed_partition,
-    list_replica_names,
 )
 from runctl.model.ticks import MAX_TICK
 from runctl.node.signals import Broadcast, Signal
@@ -109,11 +109,10 @@ class TransitionReconciler:
 
     def _list_participants(self, partition: str) -> list[Participant]:
         participants = []
-        for process in self._membership.spec.processes:
+        for name, process in build_replica_specs(self._membership.spec, self._agents.replicas.values()).items():
             is_follower = find_followed_partition(self._membership.spec, process) == partition
             if is_follower or (process.required and process.partition in (None, partition)):
-                statuses = map(self._agents.get_replica_status, list_replica_names(process))
-                participants += [Participant(process, status, is_follower) for status in statuses]
+                participants.append(Participant(process, self._agents.get_replica_status(name), is_follower))
         return participants
 
     def _send_targets(self, control: ControlRecord, partition: str, targets: dict[str, ProcessTarget]) -> None:
