@@ -34,6 +34,8 @@ class Checkpoint(Struct, frozen=True):
     # The cluster clock when the follower's loop last stored it, which a running loop does about once a second, with or
     # without data. It is MIN_TICK from a program's start until its loop has come back for a further batch.
     heartbeat_tick: Tick = MIN_TICK
+    # `compute_version_digest` of the version that stored it. It is empty in a checkpoint of release 0.3.0 or earlier.
+    version_digest: str = ""
 
 
 class FollowerStatus(Struct, frozen=True):

@@ -1,9 +1,10 @@
 """Replicas of declared processes, and the transitions through which they follow run state."""
 
+import hashlib
 from collections.abc import Iterable
 from enum import StrEnum
 
-from msgspec import Struct
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from runctl.model.control import PartitionState, ProcessTarget
@@ -49,6 +50,8 @@ class RolloutRecord(Struct, frozen=True):
     good_version: ProcessSpec | None = None
     # Set while the failed version is still the declared one. The replicas then run `good_version`.
     failure: RolloutFailure | None = None
+    # Whether `good_version` has stored a checkpoint, so that its successor is expected to do so too.
+    follows_slots: bool = False
 
 
 class Transition(StrEnum):
@@ -123,6 +126,10 @@ def find_process_modules(spec: ClusterSpec, versions: Iterable[ProcessSpec]) -> 
     if None in (names := {version.partition for version in versions}):
         return None
     return tuple(module for partition in spec.partitions if partition.name in names for module in partition.modules)
+
+
+def compute_version_digest(version: ProcessSpec) -> str:
+    return hashlib.sha256(json.encode(version, order="deterministic")).hexdigest()[:16]
 
 
 def apply_version(process: ProcessSpec, version: ProcessSpec) -> ProcessSpec:

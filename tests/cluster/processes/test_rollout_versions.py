@@ -75,3 +75,14 @@ def test_good_version_must_configure_although_the_failed_declaration_need_not(cl
     cluster.wait_until_healthy()
     cluster.client.configure_partition()
     assert list_replicas(cluster)["slow-0"].run_state == "configured"
+
+
+def test_checkpoint_of_a_failed_version_does_not_make_the_good_one_a_follower(cluster):
+    good = build_shell_process("monitor", "exec sleep 1000", required=True, min_ready_s=120)
+    program = "from runctl.sdk import follow_slots; follow_slots()"
+    halt_rollout(cluster, good, {"command": ["python3", "-c", program]})
+    assert cluster.client.get_checkpoint("monitor-0").unread
+    # Once status lists this follower, the controller has assessed the earlier checkpoint too.
+    follower = {"name": "reader", "command": ["python3", "-c", f"{program}; import time; time.sleep(1000)"]}
+    declare_processes(cluster, good, follower)
+    wait_until(lambda: [status.name for status in cluster.client.get_status().followers] == ["reader-0"], timeout_s=60)

@@ -19,7 +19,7 @@ from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction, compute_pre
 from runctl.model.followers import EMPTY_STATE, Checkpoint, UnreadRanges, assign_slots, redistribute_slots
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.processes import ReplicaRecord, find_process_modules
+from runctl.model.processes import ReplicaRecord, compute_version_digest, find_process_modules
 from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, to_ticks
@@ -47,6 +47,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             state=state,
             is_live=request.live,
             epoch=replica.epoch,
+            version_digest=compute_version_digest(replica.process),
             heartbeat_tick=MIN_TICK if is_starting else context.clock.get_present_tick() or MIN_TICK,
         )
         if old and old.unread.keys() == new.unread.keys() == share:

@@ -11,8 +11,8 @@ from runctl.controller.run.processes.rollouts import FollowerProgress
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
-from runctl.etcd.mirror import TableView
-from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.mirror import Mirror, TableView
+from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import Transaction
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
@@ -26,7 +26,7 @@ from runctl.model.followers import (
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address, CellId, SlotId
-from runctl.model.processes import find_process_modules, format_replica_name
+from runctl.model.processes import RolloutRecord, compute_version_digest, find_process_modules, format_replica_name
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds, to_ticks
 from runctl.protocol.cells import FollowerLags, MeasureFollowerLags
 from runctl.runs.exclusions import collect_slots, list_active_exclusions
@@ -36,6 +36,22 @@ SCAN_INTERVAL_S = 1.0
 # Followers go on working while etcd is down, but their checkpoints show that only this long after it has returned.
 CHECKPOINT_RECOVERY_S = 3.0
 _UNREADABLE_SLOT_KEYS = {fault.condition_key for fault in FrontendFault if fault.blocks_reading}
+
+
+def select_checkpoints(mirror: Mirror, checkpoints: TableView[Checkpoint]) -> Iterator[tuple[str, int, Checkpoint]]:
+    """Yield each checkpoint that its replica is expected to advance, with the process's name and the replica's index.
+
+    One that only a failed version has stored would make a version that follows no slots lag without end.
+    """
+    for key, checkpoint in sorted(checkpoints.values.items()):
+        process, index = parse_replica_key(CHECKPOINTS, key)
+        rollout = mirror.get_view(ROLLOUTS).get(process) or RolloutRecord()
+        if checkpoint.version_digest and not rollout.follows_slots:
+            replica = mirror.get_view(REPLICAS).get(format_replica_name(process, index))
+            version = replica.process if replica else rollout.good_version
+            if version and compute_version_digest(version) != checkpoint.version_digest:
+                continue
+        yield process, index, checkpoint
 
 
 class FollowerMonitor:
@@ -99,8 +115,7 @@ class FollowerMonitor:
         is_current, lag_limit_s = self.are_checkpoints_current(), derive_lag_limit_s(self._membership.spec)
         scan_tick = self._clock.get_present_tick() or MIN_TICK
         checkpoints, process_names = {}, {}
-        for key, checkpoint in sorted(self.checkpoints.values.items()):
-            process, index = parse_replica_key(CHECKPOINTS, key)
+        for process, index, checkpoint in select_checkpoints(self._mirror, self.checkpoints):
             if index < replica_counts.get(process, 0):
                 name = format_replica_name(process, index)
                 checkpoints[name], process_names[name] = checkpoint, process
@@ -115,7 +130,7 @@ class FollowerMonitor:
                 lag_s = max(lag_s, silence_s)
             statuses.append(FollowerStatus(name, process_names[name], len(checkpoint.unread), lag_s))
             processed_tick = max((unread[-1][0] for unread in checkpoint.unread.values() if unread), default=0)
-            progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current)
+            progress[name] = FollowerProgress(lag_s, lag_limit_s, processed_tick, is_current, checkpoint.version_digest)
             await asyncio.sleep(0)
         self._scan_tick = scan_tick
         self.statuses[:] = statuses

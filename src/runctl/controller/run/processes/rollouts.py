@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.controller.run.processes.placement import build_template
-from runctl.model.processes import ReplicaRecord, RolloutFailure, RolloutRecord
+from runctl.model.processes import ReplicaRecord, RolloutFailure, RolloutRecord, compute_version_digest
 from runctl.model.spec import ProcessSpec
 from runctl.protocol.processes import ProcessState, ProcessStatus
 
@@ -28,6 +28,8 @@ class FollowerProgress(NamedTuple):
     processed_tick: int
     # False while an outage of etcd can explain an old checkpoint.
     is_current: bool = True
+    # That of the checkpoint.
+    version_digest: str = ""
 
     @property
     def is_behind(self) -> bool:
@@ -66,6 +68,13 @@ class _ReplicaHistory:
     # When its checkpoint was first and last seen to advance.
     first_advance_time: float = math.inf
     last_advance_time: float = -math.inf
+
+
+def _mark_follower(record: RolloutRecord, replicas: Sequence[ReplicaObservation]) -> RolloutRecord:
+    digests = {replica.progress.version_digest for replica in replicas if replica.progress}
+    if record.good_version and compute_version_digest(record.good_version) in digests:
+        return replace(record, follows_slots=True)
+    return record
 
 
 class RolloutTracker:
@@ -116,6 +125,7 @@ class RolloutTracker:
             # A version that is replaced within `min_ready_s` of its first start is still better than a failed one.
             versions = (replica.record.process for replica in replicas if replica.is_ready)
             record = replace(record, good_version=next((other for other in versions if other != version), None))
+        record = _mark_follower(record, replicas)
         if version == record.good_version:
             return RolloutDecision(record, set())
 
@@ -128,7 +138,7 @@ class RolloutTracker:
             record = replace(record, failure=failure)
         is_complete = bool(updated) and len(updated) == len(replicas) and not unproven and not record.failure
         if is_complete and (record.good_version is None or any(map(self._has_processed_data, updated))):
-            record = RolloutRecord(good_version=version)
+            record = _mark_follower(RolloutRecord(good_version=version), replicas)
         return RolloutDecision(record, unproven if record.good_version else set())
 
     def _is_proven(self, process: ProcessSpec, replica: ReplicaObservation, now: float) -> bool:

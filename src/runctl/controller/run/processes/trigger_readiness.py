@@ -4,10 +4,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from runctl.controller.run.processes.agents import AgentTable
-from runctl.controller.run.processes.followers import FollowerMonitor
+from runctl.controller.run.processes.followers import FollowerMonitor, select_checkpoints
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
-from runctl.etcd.replica_tables import CHECKPOINTS, parse_replica_key
 from runctl.model.control import PartitionState
 from runctl.model.followers import Checkpoint, derive_lag_limit_s
 from runctl.model.identifiers import NodeKind
@@ -30,8 +29,7 @@ class TriggerReadiness:
 
     def build_summary(self, present_tick: Tick) -> ReadinessSummary:
         checkpoints: dict[str, dict[int, Checkpoint]] = {}
-        for key, checkpoint in self._followers.checkpoints.values.items():
-            name, index = parse_replica_key(CHECKPOINTS, key)
+        for name, index, checkpoint in select_checkpoints(self._store.mirror, self._followers.checkpoints):
             checkpoints.setdefault(name, {})[index] = checkpoint
         required = [process for process in self._membership.spec.processes if process.required]
         followers = [process for process in required if process.name in checkpoints]
