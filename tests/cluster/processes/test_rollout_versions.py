@@ -86,3 +86,12 @@ def test_checkpoint_of_a_failed_version_does_not_make_the_good_one_a_follower(cl
     follower = {"name": "reader", "command": ["python3", "-c", f"{program}; import time; time.sleep(1000)"]}
     declare_processes(cluster, good, follower)
     wait_until(lambda: [status.name for status in cluster.client.get_status().followers] == ["reader-0"], timeout_s=60)
+
+
+def test_version_that_never_finishes_configure_does_not_become_good(cluster):
+    cluster.client.start_run()
+    good = build_shell_follower("builder", "configure", "echo ok >&3", min_ready_s=1, transition_timeout_s=6)
+    declare_processes(cluster, good)
+    wait_for_replicas(cluster, run_state="running")
+    halt_rollout(cluster, good, {"command": ["sleep", "1000"]})
+    wait_for_replicas(cluster, run_state="running")

@@ -8,7 +8,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS
 from runctl.model.identifiers import NodeKind
-from runctl.model.processes import ReplicaRecord
+from runctl.model.processes import ReplicaRecord, find_followed_partition
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.node.spec_codec import compute_spec_digest, pack_spec
 from runctl.protocol.base import Message
@@ -67,6 +67,12 @@ class AgentTable:
         if record := self.replicas.get(name):
             return self._get_status(name, NodeKind.DECLARED, record.server, record.epoch)
         return ProcessStatus(name=name, kind=NodeKind.DECLARED, server=None, state=ProcessState.UNPLACED)
+
+    def is_in_target_state(self, name: str) -> bool:
+        """Return whether the placed replica `name` has its partition's run state, or does not follow one."""
+        partition = find_followed_partition(self._membership.spec, self.replicas[name].process)
+        run_state = self.get_replica_status(name).run_state
+        return partition is None or run_state == self._store.control.get_partition(partition).target
 
     def _get_status(self, name: str, kind: NodeKind, server: str, epoch: int | None) -> ProcessStatus:
         agent, status = self.find_agent(server), self._statuses.get(server, {}).get(name)

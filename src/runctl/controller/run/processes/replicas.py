@@ -28,7 +28,7 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
-from runctl.model.processes import ReplicaRecord, find_followed_partition
+from runctl.model.processes import ReplicaRecord
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ReplicaAssignment
@@ -169,9 +169,7 @@ class ReplicaReconciler:
     def _track_unproven_replicas(self) -> None:
         for name, (pid, ready_time) in list(self._unproven.items()):
             status = self._agents.get_replica_status(name)
-            partition = find_followed_partition(self._membership.spec, self._agents.replicas[name].process)
-            has_replayed = partition is None or status.run_state == self._store.control.get_partition(partition).target
-            if not (self._is_working(name) and has_replayed and status.pid == pid):
+            if not (self._is_working(name) and self._agents.is_in_target_state(name) and status.pid == pid):
                 self._unproven[name] = (status.pid, self._clock.time)
             elif self._clock.time - ready_time >= MIN_UPTIME_S:
                 del self._unproven[name]

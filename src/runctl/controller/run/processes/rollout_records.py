@@ -90,8 +90,8 @@ class RolloutRecorder:
         return record if record.good_version and record.good_version.partition in partitions else RolloutRecord()
 
     def _build_observation(self, name: str) -> ReplicaObservation:
-        status = self._agents.get_replica_status(name)
-        return ReplicaObservation(self._agents.replicas[name], status, self._follower_progress.get(name))
+        status, progress = self._agents.get_replica_status(name), self._follower_progress.get(name)
+        return ReplicaObservation(self._agents.replicas[name], status, progress, self._agents.is_in_target_state(name))
 
     def _observe_statuses(self, statuses: list[ProcessStatus]) -> None:
         """A report may describe a stale copy, so each status is looked up again."""

@@ -41,6 +41,8 @@ class ReplicaObservation(NamedTuple):
     status: ProcessStatus
     # None unless the replica follows slots.
     progress: FollowerProgress | None = None
+    # False while a replica that follows run state has not reached that of its partition.
+    is_in_target_state: bool = True
 
     @property
     def is_ready(self) -> bool:
@@ -63,6 +65,7 @@ class _ReplicaHistory:
     start_time: float
     # The last time at which it was not a running follower that is behind and not catching up.
     progress_time: float
+    # Since when it has been ready, counted from the end of its replay of the run state.
     ready_time: float = math.inf
     progress: FollowerProgress | None = None
     # When its checkpoint was first and last seen to advance.
@@ -89,14 +92,16 @@ class RolloutTracker:
         }
 
     def observe_replica(self, replica: ReplicaObservation, now: float) -> None:
-        record, status, progress = replica
+        record, status, progress, is_in_target_state = replica
         history = self._histories.get(record.name)
         # A replica's timeouts do not run while its agent is silent, because that says nothing about its version.
         is_unknown = status.state is ProcessState.UNKNOWN
         if history is None or is_unknown or (history.epoch, history.pid) != (record.epoch, status.pid):
             history = self._histories[record.name] = _ReplicaHistory(record.epoch, status.pid, now, now)
         if replica.is_ready:
-            history.start_time, history.ready_time = now, min(history.ready_time, now)
+            history.start_time = now
+            if is_in_target_state:
+                history.ready_time = min(history.ready_time, now)
         else:
             history.ready_time = math.inf
         is_catching_up = False
@@ -144,7 +149,7 @@ class RolloutTracker:
     def _is_proven(self, process: ProcessSpec, replica: ReplicaObservation, now: float) -> bool:
         # A follower that hangs at once still looks ready until its lag has grown to the limit.
         min_ready_s = max(process.min_ready_s, 2 * replica.progress.lag_limit_s if replica.progress else 0)
-        return now - self._histories[replica.record.name].ready_time >= min_ready_s
+        return replica.is_in_target_state and now - self._histories[replica.record.name].ready_time >= min_ready_s
 
     def _has_processed_data(self, replica: ReplicaObservation) -> bool:
         """A follower of saved data that is replaced between runs can hang only when the next run gives it a batch."""
