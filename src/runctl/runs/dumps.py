@@ -12,7 +12,7 @@ from runctl.model.schedule import MAX_TRIGGER_AGE_S, list_timely_ranges
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, ceil_to_grid, floor_to_grid, subtract_ranges, to_ticks
 from runctl.runs.change import ControlChange
-from runctl.runs.coverage import build_slot_groups, list_record_modules
+from runctl.runs.coverage import build_slot_groups, list_record_modules, list_record_slots
 from runctl.runs.exclusions import collect_slots, defer_later_exclusions, is_later_exclusion
 from runctl.transport.errors import RefusedError
 
@@ -176,8 +176,11 @@ def _extend_dump(spec: ClusterSpec, dump: DumpRecord, alert: Alert) -> DumpRecor
     list_timely = partial(list_timely_ranges, ring_depth_ticks=to_ticks(spec.ring_depth_s), grid_ticks=spec.grid_ticks)
     if subtract_ranges(list_timely([alert.build_window()]), list_timely(windows)):
         windows.insert(0, alert.build_window())
+    # `apply` adds no slot to a dump whose window has ended.
+    added_slots = sorted(spec.slots_by_id.keys() - set(list_record_slots(dump)))
     return replace(
         dump,
+        slot_groups=dump.slot_groups + build_slot_groups(spec.slots_by_id[slot] for slot in added_slots),
         start_tick=min(dump.start_tick, alert.start_tick),
         stop_tick=windows[-1].stop_tick,
         alerts=(*dump.alerts, alert)[:MAX_LISTED_ALERT_COUNT],

@@ -104,3 +104,11 @@ def test_run_type_must_keep_accepting_the_overrides_of_the_open_run(scenario, pa
         change_spec(scenario, 101, run_types=run_types)
     scenario.finish_run(102)
     change_spec(scenario, 103, run_types=run_types)
+
+
+def test_slot_that_is_added_just_before_a_dump_is_extended_joins_it(scenario):
+    scenario.send_alert(100)
+    change_spec(scenario, 201, slots=(*SPEC.slots, build_slot(4, "m1")))
+    dump = scenario.send_alert(202)
+    assert (dump.number, list_record_slots(dump)) == (1, [0, 1, 2, 3, 4])
+    assert describe_coverage(dump, 4) == [(95, 201, "excluded"), (201, 302, "requested")]
