@@ -12,12 +12,13 @@ from typing import Any
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, Table
 from runctl.etcd.shift_tables import ALARM_HISTORY, COMMAND_INDEX, COMMANDS, SAMPLES
-from runctl.etcd.store import Entry, StoreUnavailableError, Transaction
+from runctl.etcd.store import LIST_TIMEOUT_S, Entry, StoreUnavailableError, Transaction
 from runctl.runs.live_time_records import LIVE_TIME
 
 PRUNE_INTERVAL_S = 900.0
 PAGE_SIZE = 500
 PAGE_INTERVAL_S = 0.05
+RETRY_INTERVAL_S = 1.0
 MAX_RECORD_COUNTS: dict[Table[Any], int] = {
     EVENTS: 100_000,
     ALARM_HISTORY: 10_000,
@@ -35,19 +36,29 @@ class HistoryPruner:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(PRUNE_INTERVAL_S)
-            with contextlib.suppress(StoreUnavailableError):
-                for table, max_count in MAX_RECORD_COUNTS.items():
-                    await self.prune_table(table, max_count)
+            for table, max_count in MAX_RECORD_COUNTS.items():
+                await self.prune_table(table, max_count)
 
     async def prune_table(self, table: Table[Any], max_count: int) -> None:
         """Delete all but the `max_count` highest keys. Small pages keep the controller's loop responsive."""
-        store, end_key = self._store.etcd, table.prefix_end
-        while entries := (await store.get_range(table.prefix, end_key, limit=PAGE_SIZE, descending=True)).entries:
+        end_key = table.prefix_end
+        while entries := await self._read_page(table.prefix, end_key):
             if expired := entries[max_count:]:
                 await self._delete_entries(table, expired)
             max_count = max(0, max_count - len(entries))
             end_key = entries[-1].key
             await asyncio.sleep(PAGE_INTERVAL_S)
+
+    async def _read_page(self, start_key: str, end_key: str) -> list[Entry]:
+        """A pass reads hundreds of pages before it deletes any, so one that ended at a timeout might never delete."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                return (
+                    await self._store.etcd.get_range(
+                        start_key, end_key, limit=PAGE_SIZE, descending=True, timeout_s=LIST_TIMEOUT_S
+                    )
+                ).entries
+            await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _delete_entries(self, table: Table[Any], entries: Sequence[Entry]) -> None:
         keys = [entry.key for entry in entries]
