@@ -7,6 +7,8 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
+from runctl.model.default_run_type import get_default_run_type
+from runctl.model.equality import is_same_json
 from runctl.model.formatting import format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
@@ -23,7 +25,7 @@ _CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alar
 
 
 def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
-    """Return one line per difference. The order of a file's entries is not a difference."""
+    """Return one line per difference. The order of a file's entries is one only where it selects a default."""
     if old is None:
         return [
             f"cluster {new.name} created with {format_count(len(new.servers), 'server')} "
@@ -34,6 +36,7 @@ def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
     for noun, field in fields.items():
         old_items, new_items = ({item.name: item for item in getattr(spec, field)} for spec in (old, new))
         changes += (f"{noun} {name}{change}" for name, change in _compare_items(old_items, new_items))
+    changes += _compare_defaults(old, new)
     slots_by_change: dict[str, list[SlotId]] = defaultdict(list)
     for slot, change in _compare_items(old.slots_by_id, new.slots_by_id):
         slots_by_change[change].append(slot)
@@ -52,20 +55,32 @@ def list_affected_partitions(old: ClusterSpec, new: ClusterSpec) -> list[str]:
     return [partition.name for partition in old.partitions if affects_all or partition.name in partitions]
 
 
+def _compare_defaults(old: ClusterSpec, new: ClusterSpec) -> Iterator[str]:
+    old_type, new_type = get_default_run_type(old), get_default_run_type(new)
+    if old_type != new_type and old_type in new.run_types_by_name:
+        yield f"default run type {old_type} -> {new_type}"
+    if old.partitions and new.partitions and old.partitions[0].name != new.partitions[0].name:
+        old_names = {process.name for process in old.processes}
+        for process in new.processes:
+            if process.name in old_names and process.follows_run_state and process.partition is None:
+                yield f"process {process.name}: follows partition {old.partitions[0].name} -> {new.partitions[0].name}"
+
+
 def _compare_items(old: Mapping[KeyT, Struct], new: Mapping[KeyT, Struct]) -> Iterator[tuple[KeyT, str]]:
     for key in {**old, **new}:
         if key not in new:
             yield key, " removed"
         elif key not in old:
             yield key, " added"
-        elif old[key] != new[key]:
-            yield key, f": {'; '.join(_compare_fields(old[key], new[key]))}"
+        elif changes := list(_compare_fields(old[key], new[key])):
+            yield key, f": {'; '.join(changes)}"
 
 
 def _compare_fields(old: Struct, new: Struct) -> Iterator[str]:
     for field in old.__struct_fields__:
         old_value, new_value = getattr(old, field), getattr(new, field)
-        if field in _DERIVED_FIELDS or field in _SEPARATELY_COMPARED_FIELDS or old_value == new_value:
+        is_equal = is_same_json(old_value, new_value) if field == "parameters" else old_value == new_value
+        if field in _DERIVED_FIELDS or field in _SEPARATELY_COMPARED_FIELDS or is_equal:
             continue
         if field in _CONFIDENTIAL_FIELDS:
             yield f"{field} changed"

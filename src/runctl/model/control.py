@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
+from runctl.model.equality import is_same_json
 from runctl.model.identifiers import DumpNumber, RunNumber, Stream
 from runctl.model.schedule import Exclusion, Window
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
@@ -178,6 +179,16 @@ class RunConfiguration(Struct, frozen=True):
 
     run_type: str
     parameters: dict[str, Any]
+
+    def __eq__(self, other: object) -> bool:
+        return (
+            isinstance(other, RunConfiguration)
+            and self.run_type == other.run_type
+            and is_same_json(self.parameters, other.parameters)
+        )
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
 
 
 class ProcessTarget(Struct, frozen=True, kw_only=True, omit_defaults=True):

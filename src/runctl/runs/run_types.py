@@ -4,16 +4,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from runctl.model.control import DEFAULT_RUN_TYPE, RunConfiguration, RunSettings
+from runctl.model.control import RunConfiguration, RunSettings
+from runctl.model.default_run_type import get_default_run_type
 from runctl.model.names import describe_unknown_name
 from runctl.model.spec import ClusterSpec, RunTypeSpec
 from runctl.runs.parameters import Parameters, apply_overrides
 from runctl.transport.errors import RefusedError
-
-
-def get_default_run_type(spec: ClusterSpec) -> str:
-    names = spec.run_types_by_name
-    return DEFAULT_RUN_TYPE if DEFAULT_RUN_TYPE in names else next(iter(names), DEFAULT_RUN_TYPE)
 
 
 def resolve_run_type(spec: ClusterSpec, name: str | None) -> RunTypeSpec:

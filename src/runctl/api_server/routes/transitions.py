@@ -42,6 +42,7 @@ from runctl.api_server.run_registry import read_numbered_record, read_snapshot
 from runctl.api_server.run_views import build_partition_info, build_run_info, count_missing_ticks
 from runctl.api_server.window_delivery import WindowDelivery
 from runctl.model.control import ControlRecord, PartitionState, RunSettings, RunState
+from runctl.model.default_run_type import get_default_run_type
 from runctl.model.health import Condition, format_slots
 from runctl.model.identifiers import RunNumber
 from runctl.protocol.queries import GetHealth
@@ -49,7 +50,7 @@ from runctl.runs import transitions
 from runctl.runs.change import ControlChange
 from runctl.runs.opened_slots import list_opened_slots
 from runctl.runs.parameters import ParameterError, Parameters, check_overrides, parse_assignments
-from runctl.runs.run_types import build_run_settings, get_declared_parameters, get_default_run_type
+from runctl.runs.run_types import build_run_settings, get_declared_parameters
 from runctl.runs.tables import CONTROL, RUNS
 from runctl.transport.errors import RefusedError, TransportError
 
