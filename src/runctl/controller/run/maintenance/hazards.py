@@ -15,7 +15,7 @@ from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
-from runctl.model.spec import compute_quorum
+from runctl.model.spec import ClusterSpec, compute_quorum
 from runctl.protocol.cells import DrainCapacity, GetDrainCapacity
 from runctl.transport.errors import TransportError
 
@@ -41,6 +41,24 @@ def _list_storage_hazards(cells: Sequence[DrainCapacity], replica_count: int) ->
             f"{format_bytes(moved_bytes)} must be copied, "
             f"and the other storage nodes have {format_bytes(spare_bytes)} available"
         )
+
+
+def _list_rack_shortages(spec: ClusterSpec, remaining_servers: set[str]) -> Iterator[str]:
+    """Yield the worst shortage that the loss of a rack would cause, of all slots or of those with the same cabling."""
+    cabled_counts = Counter(spec.cabled_servers.values())
+    demands = {
+        servers: sum(count for subset, count in cabled_counts.items() if subset <= servers) for servers in cabled_counts
+    }
+    excess_counts: Counter[str] = Counter()
+    for servers, slot_count in (demands | {frozenset(spec.servers_by_name): len(spec.slots)}).items():
+        capacities: Counter[str] = Counter()
+        for name in sorted(servers & remaining_servers):
+            if (server := spec.servers_by_name[name]).slot_capacity:
+                capacities[server.rack] += server.slot_capacity
+        shortage = slot_count - capacities.total()
+        excess_counts |= Counter({rack: shortage + capacity for rack, capacity in capacities.items()})
+    for rack, excess_count in sorted(excess_counts.items(), key=lambda item: (-item[1], item[0]))[:1]:
+        yield f"losing rack {rack} would leave no capacity for {format_count(excess_count, 'slot')}"
 
 
 @dataclass(eq=False)
@@ -106,13 +124,8 @@ class DrainHazards:
         if NodeKind.STORAGE in roles and len(storage_racks) <= spec.replica_count:
             racks = format_count(len(storage_racks), "rack")
             yield f"storage would remain in {racks}, so losing one would stop capture"
-        capacities: Counter[str] = Counter()
-        for name in self._membership.list_live_servers() - removed_servers:
-            if NodeKind.READOUT in (server := spec.servers_by_name[name]).roles:
-                capacities[server.rack] += server.slot_capacity
-        for rack, capacity in sorted(capacities.items(), key=lambda item: (-item[1], item[0]))[:1]:
-            if NodeKind.READOUT in roles and (excess_count := len(spec.slots) - capacities.total() + capacity) > 0:
-                yield f"losing rack {rack} would leave no capacity for {format_count(excess_count, 'slot')}"
+        if spec.servers_by_name[server_name].slot_capacity:
+            yield from _list_rack_shortages(spec, self._membership.list_live_servers() - removed_servers)
         if NodeKind.ARCHIVER in roles:
             archivers = self._membership.list_members(NodeKind.ARCHIVER)
             servers = {member.node.server.name for member in archivers if member.is_alive} - removed_servers
