@@ -8,10 +8,11 @@ from typing import Generic
 from runctl.api.errors import NotFoundError
 from runctl.api_server.context import ApiContext
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
+from runctl.api_server.loss_cache import LossCache
 from runctl.api_server.slot_statuses import read_slot_records
 from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
-from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, TERM, TRIMS, Table, parse_log_key
+from runctl.etcd.keys import ARCHIVE_LOSSES, TERM, TRIMS, Table, parse_log_key
 from runctl.etcd.store import LIST_TIMEOUT_S, Store
 from runctl.model.archive import ArchiveLoss, ArchiveRebuild
 from runctl.model.blocks import LogId
@@ -107,11 +108,12 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
     progress = await _fetch_progress(context, undecided) if undecided else []
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
-    (entries, _), (archive_entries, _) = await asyncio.gather(
-        context.store.get_range(LOSSES.prefix, LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
+    loss_cache = context.get_service(LossCache)
+    _, (archive_entries, _) = await asyncio.gather(
+        loss_cache.refresh_losses(),
         context.store.get_range(ARCHIVE_LOSSES.prefix, ARCHIVE_LOSSES.prefix_end, timeout_s=LIST_TIMEOUT_S),
     )
-    losses = [LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value]
+    losses = loss_cache.list_losses(records)
     # These come last, so that ticks which were lost before they were archived keep their reason.
     losses += expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in archive_entries if value)
     if archive_rebuild.value:
