@@ -1,6 +1,10 @@
 """Edits that Python's `==` or a comparison by name would miss."""
 
+import pytest
+
+from runctl.api.errors import CommandRefusedError
 from runctl.model.control import ProcessTarget, RunConfiguration
+from tests.support.api_server import CONFIG_TEXT
 
 
 def test_parameter_that_changes_only_its_json_type_is_a_change(api):
@@ -28,3 +32,11 @@ def test_order_that_selects_a_default_is_a_change(api):
     assert api.apply_edit(lambda config: config["run_types"].reverse()).changes == [
         "default run type cosmics -> pulser"
     ]
+
+
+def test_lock_protects_the_text_of_the_configuration(api):
+    api.create_user("day-shift", "operator").acquire_lock()
+    assert api.client.apply_config(CONFIG_TEXT).changes == []
+    with pytest.raises(CommandRefusedError, match="day-shift has held"):
+        api.client.apply_config(f"{CONFIG_TEXT}# A comment.\n")
+    assert api.client.get_config().text == CONFIG_TEXT

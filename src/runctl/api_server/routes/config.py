@@ -18,7 +18,8 @@ from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.error_translation import describe_store_outage
-from runctl.api_server.locks import check_control_lock
+from runctl.api_server.locks import check_all_control_locks, check_control_lock
+from runctl.api_server.run_registry import read_snapshot
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import (
     describe_changes,
@@ -32,13 +33,16 @@ from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.cells import assign_cells
+from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.formatting import format_bytes, format_count
+from runctl.model.gaps import GapReason
 from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.model.ticks import MIN_TICK
 from runctl.protocol.maintenance import DrainState, GetDrainStatus
 from runctl.protocol.queries import GetSlots
 from runctl.runs.change import ControlChange
-from runctl.runs.spec_change import apply_spec_change
+from runctl.runs.spec_change import SavedTicks, apply_spec_change
 from runctl.transport.errors import UnreachableError
 
 router = APIRouter()
@@ -153,7 +157,9 @@ async def _plan_apply(
     # An equivalent file replaces the text of the current generation, so edited comments are kept.
     puts = {CONFIG_FILES.build_key(generation): CONFIG_FILES.encode(zlib.compress(request.text.encode()))}
     if not changes:
-        return Decision(result, None, compares, puts)
+        if request.text.removeprefix("\ufeff") == await _read_text(context, generation):
+            return Decision(result, None, compares)
+        return Decision(result, None, compares | await check_all_control_locks(context, principal), puts)
     spec = replace(spec, generation=generation, assigned_cells=assign_cells(spec, old_spec.cells if old_spec else ()))
     if old_spec:
         if may_be_truncated and is_truncated_copy(
@@ -192,9 +198,8 @@ async def _plan_transition(
         causes += [cause async for cause in hazards]
     if causes:
         raise CommandRefusedError("\n".join(causes))
-    saved_ticks = {}
-    if old_spec.slots_by_id.keys() - spec.slots_by_id.keys():
-        saved_ticks = {status.slot: status.saved_ticks for status in (await context.controller.call(GetSlots())).slots}
+    removes_slots = old_spec.slots_by_id.keys() - spec.slots_by_id.keys()
+    saved_ticks = await _fetch_saved_ticks(context, control or ControlRecord()) if removes_slots else {}
     compares = await check_control_lock(context, principal, list_affected_partitions(old_spec, spec))
     change = ControlChange(control, spec, context.clock.get_confirmed_tick(), principal.name)
     apply_spec_change(change, old_spec, saved_ticks)
@@ -209,3 +214,14 @@ async def _list_undrained_nodes(
         drain = await context.controller.call(GetDrainStatus(node.server.name, directives_revision))
         if drain.state is not DrainState.DRAINED:
             yield f"{node.name} may hold data; use `runctl drain {node.server.name}` before removing it"
+
+
+async def _fetch_saved_ticks(context: ApiContext, control: ControlRecord) -> SavedTicks:
+    """Stop at a log's first pending range: once the slot is removed, nothing would record that range as lost."""
+    saved_ticks = {status.slot: status.saved_ticks for status in (await context.controller.call(GetSlots())).slots}
+    if records := control.list_records():
+        snapshot = await read_snapshot(context, records)
+        for slot, stream, gap in (row for record in records for row in snapshot.iterate_missing(record)):
+            if gap.reason in (GapReason.PENDING, GapReason.UNKNOWN) and slot in saved_ticks:
+                saved_ticks[slot][stream] = min(saved_ticks[slot].get(stream, MIN_TICK), gap.start_tick)
+    return saved_ticks
