@@ -25,6 +25,9 @@ MAX_SUPERSEDED_SHARE = 0.1
 # faults start an auxiliary writer only after a delay.
 AUXILIARY_DELAY_FRACTION = 1 / 3
 MAX_OBSERVATION_GAP_FRACTION = 1 / 2
+# A writer gets the whole eviction timeout to recover from each silence, so that two short stalls do not count as a long
+# one. It is evicted anyway once others have done its work for this multiple of the timeout.
+INTERMITTENT_TIMEOUT_FACTOR = 2.5
 # The unsaved age falls by a little with each save. Only a fall of this much shows that the writers are catching up.
 MIN_CATCH_UP_S = 1.0
 
@@ -150,6 +153,7 @@ class SlotHistory:
         self._unready = DurationTracker()
         self._at_fault = DurationTracker()
         self._superseded = DurationTracker()
+        self._superseded_while_up = DurationTracker()
         self._auxiliary_trend: BacklogTrend | None = None
         self._crash_count, self._crash_time = 0, float("-inf")
         # The nodes that have been the auxiliary writer since the slot last had a writer that kept up.
@@ -170,6 +174,8 @@ class SlotHistory:
         self._at_fault.observe_keys([writer for writer in statuses if statuses[writer].is_at_fault], now, max_gap_s)
         superseded = [writer for writer in statuses if is_view_complete and self._is_superseded(writer)]
         self._superseded.observe_keys(superseded, now, max_gap_s)
+        live_writers = [writer for writer in superseded if not statuses[writer].silence_s]
+        self._superseded_while_up.observe_keys(live_writers, now, max_gap_s)
         auxiliary = record.find_writer(WriterRole.AUXILIARY)
         if any(status.is_keeping_up for status in statuses.values()):
             self.auxiliary_nodes.clear()
@@ -277,7 +283,10 @@ class SlotHistory:
             return Cause.EXITED
         if status.silence_s > (0 if role is WriterRole.AUXILIARY else self._timeout_s):
             return Cause.SILENT
-        if self._superseded.get_duration(writer) > self._timeout_s:
+        if (
+            self._superseded_while_up.get_duration(writer) > self._timeout_s
+            or self._superseded.get_duration(writer) > INTERMITTENT_TIMEOUT_FACTOR * self._timeout_s
+        ):
             return Cause.SUPERSEDED
         if role is WriterRole.AUXILIARY and self._at_fault.get_duration(writer) > self._get_auxiliary_timeout():
             return Cause.SUPERSEDED
