@@ -85,7 +85,28 @@ class WriterMonitor:
                     stalled.append(slot)
                 elif self._is_behind(progress):
                     behind.append(slot)
-        return stalled, behind
+        return stalled + self._list_placeable_slots(), behind
+
+    def _list_placeable_slots(self) -> list[SlotId]:
+        """Return the slots without an owner for which a process that has just returned has capacity.
+
+        Restarted processes register one after another, so most slots first find no capacity. A process that has had
+        the time of a ring is ignored, because something else, such as a drain, keeps slots from it.
+        """
+        membership, owned_slots = self._membership, self._table.slots_by_owner
+        spec = membership.spec
+        if sum(map(len, owned_slots.values())) >= len(spec.slots):
+            return []
+        servers = {
+            member.node.server.name
+            for member in membership.list_members(NodeKind.READOUT)
+            if member.is_reachable and membership.clock.time - member.return_time < spec.ring_depth_s
+            if len(owned_slots.get(member.writer, ())) < get_share(membership, member.node).slot_count
+        }
+        slots = [
+            slot for slot, record in self._table.records.items() if record.owner is None and slot in spec.slots_by_id
+        ]
+        return [slot for slot in slots if any(spec.is_cabled(slot, server) for server in servers)]
 
     def list_overdue_nodes(self) -> list[str]:
         """Return the readout nodes that have a lease and no current report."""

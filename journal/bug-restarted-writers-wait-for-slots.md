@@ -1,0 +1,25 @@
+# Restarted writers waited for their slots
+
+This is fixed only in part.
+
+**Found by** the [promise check](promise-check.md) on `lab`, as finding 35.
+
+**Symptom.** After a rack's loss without a control plane, every writer was killed as the control plane returned. Slots resumed after 12 s, and 266 slot-seconds were lost as `no_capacity`.
+
+**Cause.** Restarted processes register one after another, so most slots first find no capacity and lose their owner. The slots that go before all other work were taken
+from the owners' lists, which omitted exactly those. They waited behind the routine checks of slots that were already saving. On virtual time, with 128 slots and 8 ms for each of the controller's
+work items, 21 slots still had no writer after 13 s, and 92 slot-seconds were lost with the same reason.
+
+**Fix.** A slot without an owner is endangered too, while a cabled process that has just returned has capacity. The same case now loses 7.5 slot-seconds, and at 6 ms nothing.
+The simulation charges by the item, so it overstates the gain. `lab` was not rerun.
+
+**Still open.** If the control plane stays down, a restarted writer gets no lease. Two designs were examined, and neither was built:
+
+- It could resume its predecessor's leases. Two incarnations would then write under one epoch, against P2, and data that crashes a writer would do so in a loop without anyone to isolate it.
+- Each lease could come with a second epoch for the successor. That changes the slots' records, the fences and the order of epochs, and covers only one restart.
+
+[Proxies](bug-slow-writers-without-control-plane.md) do not help, because they need a live writer.
+
+**Test.** `tests/simulation/test_writer_restarts.py`, whose second test is the expected failure.
+
+**Cost.** While slots lack an owner, each check scans the cell's slots and readout processes; not measured.

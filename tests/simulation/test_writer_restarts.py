@@ -1,0 +1,53 @@
+"""All writers restart after a rack's loss without a control plane."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from runctl.model.identifiers import NodeKind
+from tests.simulation import faults
+from tests.simulation.scenario import run_script
+from tests.simulation.shared_dump import record_dump
+from tests.simulation.test_sharing import SMALL
+
+LOAD = replace(
+    SMALL, rack_count=6, servers_per_rack=4, slot_count=128, slot_capacity=8, offered_bytes_per_s=50e6, duration_s=14
+)
+RESTART_DURATION_S = 2.0
+
+
+async def restart_writers_under_a_busy_controller(world):
+    lost_nodes = [name for name, node in world.nodes.items() if node.server.rack == "r0"]
+    writers = [name for name in world.list_names(NodeKind.READOUT) if name not in lost_nodes]
+    await asyncio.sleep(0.3)
+    for _ in faults.cut_power(world, lost_nodes):
+        for _ in faults.pause_control_plane(world):
+            await asyncio.sleep(5)
+            for name in writers:
+                world.kill_node(name)
+                world.report_exit(name)
+            world.work_item_cost_s = 0.006
+        for name in world.random.sample(writers, len(writers)):
+            await asyncio.sleep(RESTART_DURATION_S / len(writers))
+            world.start_node(name)
+    await asyncio.sleep(12)
+    world.work_item_cost_s = 0.0
+
+
+def test_busy_controller_places_slots_without_an_owner_first():
+    assert record_dump(LOAD, restart_writers_under_a_busy_controller).metrics.lost_s == {}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a slot whose two writers restart while the control plane is down loses data until that returns",
+)
+def test_writers_that_restart_without_a_control_plane_lose_nothing():
+    async def play_script(cluster, _operator):
+        for _ in faults.pause_control_plane(cluster):
+            faults.restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+
+    run_script(play_script)
