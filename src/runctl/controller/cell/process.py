@@ -1,6 +1,7 @@
 """The process of a cell's controller. To the run controllers it is one more daemon."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable
 from functools import cached_property
@@ -28,12 +29,16 @@ from runctl.transport.errors import RefusedError
 
 # Longer than the commit that wins a term.
 CAMPAIGN_STAGGER_S = 0.1
+# After a cold start, how long a cell waits for its own servers once a run controller is active.
+OWN_SERVERS_TIMEOUT_S = 3.0
 
 
 class CellController(Controller[CellWitness]):
     def __init__(self, node: NodeContext, store: Store, state: ObservedState, cell: CellId) -> None:
         self._cell = cell
         self._cells_by_slot: dict[SlotId, CellId] | None = None
+        # When an active run controller first asked for a summary, on the clock of the membership.
+        self._first_poll_time = math.inf
         super().__init__(node, store, lambda mirror: CellWitness(mirror, state))
         self.add(StorageReport, self._membership.record_storage_report)
         router = Router()
@@ -128,6 +133,14 @@ class CellController(Controller[CellWitness]):
             self.rollback_detector.add_marks(HighWaterMarks(slot_version=version) for version in versions)
         self._link.raise_marks(self.rollback_detector.get_shared_marks())
 
+    def _can_detect_rollback(self) -> bool:
+        """An active run controller has compared the store with enough servers of the cluster.
+
+        The cell's own servers are better witnesses, because they know its epochs, but they may never return.
+        """
+        wait_s = self._membership.clock.time - self._first_poll_time
+        return super()._can_detect_rollback() or wait_s > OWN_SERVERS_TIMEOUT_S
+
     async def _confirm_campaign(self) -> bool:
         """Each cell tries the servers in another order, which spreads the active controllers over them."""
         names = deque(member.node.name for member in self._membership.peers)
@@ -143,6 +156,7 @@ class CellController(Controller[CellWitness]):
         return self._should_campaign() and await super()._confirm_campaign()
 
     async def _get_summary(self, _: Connection, request: GetCellSummary) -> CellSummary:
+        self._first_poll_time = min(self._first_poll_time, self._membership.clock.time)
         await self._checked.wait_until(lambda: self.active, STANDBY_HOLD_S)
         if not isinstance(self.active, CellTerm):
             raise RefusedError(f"{self._node.node.name} is a standby", NOT_ACTIVE)
