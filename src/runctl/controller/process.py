@@ -213,6 +213,10 @@ class Controller(Router, ABC, Generic[DetectorT]):
             self._list_peer_reports(), self._membership.alive_count
         )
 
+    def _is_polled(self) -> bool:
+        """Return whether an active run controller asks this controller for summaries."""
+        return False
+
     def _send_heartbeat(self) -> None:
         claimed_term = 0
         if self.active and self.active.is_claiming_term() and not self._should_yield_term():
@@ -226,6 +230,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
             alive_count=self._membership.alive_count,
             marks=self.rollback_detector.state.marks,
             was_recently_starved=self._starvation.was_recently_starved,
+            is_polled=self._is_polled(),
         )
         self._node.network.send_datagram([member.node.address for member in self._membership.peers], heartbeat)
 

@@ -102,6 +102,8 @@ class ControllerHeartbeat(Heartbeat):
     marks: HighWaterMarks = HighWaterMarks()
     # If true, a starved controller gains nothing by handing its term to the sender.
     was_recently_starved: bool = False
+    # From a cell's controller: an active run controller reaches it.
+    is_polled: bool = False
 
 
 class NodeExit(Message):

@@ -9,7 +9,7 @@ from functools import cached_property
 from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.term import CellTerm
 from runctl.controller.cell.witness import CellWitness
-from runctl.controller.election import WARM_UP_S
+from runctl.controller.election import CAMPAIGN_DELAY_S, WARM_UP_S, PeerHeartbeat, has_healthy_successor
 from runctl.controller.process import Controller
 from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
@@ -31,14 +31,17 @@ from runctl.transport.errors import RefusedError
 CAMPAIGN_STAGGER_S = 0.1
 # After a cold start, how long a cell waits for its own servers once a run controller is active.
 OWN_SERVERS_TIMEOUT_S = 3.0
+MAX_POLL_INTERVAL_S = 1.5 * STANDBY_HOLD_S
+# A run controller that fails stops polling all controllers of the cell. This outlasts their `is_polled`.
+UNPOLLED_TERM_TIMEOUT_S = 2 * MAX_POLL_INTERVAL_S
 
 
 class CellController(Controller[CellWitness]):
     def __init__(self, node: NodeContext, store: Store, state: ObservedState, cell: CellId) -> None:
         self._cell = cell
         self._cells_by_slot: dict[SlotId, CellId] | None = None
-        # When an active run controller first asked for a summary, on the clock of the membership.
-        self._first_poll_time = math.inf
+        # When an active run controller first and last asked for a summary, on the clock of the membership.
+        self._first_poll_time, self._last_poll_time = math.inf, -math.inf
         super().__init__(node, store, lambda mirror: CellWitness(mirror, state))
         self.add(StorageReport, self._membership.record_storage_report)
         router = Router()
@@ -133,6 +136,23 @@ class CellController(Controller[CellWitness]):
             self.rollback_detector.add_marks(HighWaterMarks(slot_version=version) for version in versions)
         self._link.raise_marks(self.rollback_detector.get_shared_marks())
 
+    def _is_polled(self) -> bool:
+        return self._membership.clock.time - self._last_poll_time < MAX_POLL_INTERVAL_S
+
+    def _has_polled_successor(self, peers: list[PeerHeartbeat]) -> bool:
+        polled_peers = [peer for peer in peers if peer.heartbeat.is_polled]
+        return has_healthy_successor(polled_peers, self._membership.alive_count)
+
+    def _should_yield_term(self) -> bool:
+        """If only the link to the run controller is cut, no election starts, and the cell would stay unavailable."""
+        is_unpolled = self._membership.clock.time - self._last_poll_time > UNPOLLED_TERM_TIMEOUT_S
+        return super()._should_yield_term() or (is_unpolled and self._has_polled_successor(self._list_peer_reports()))
+
+    def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
+        if not self._is_polled() and self._has_polled_successor(peers):
+            return CAMPAIGN_DELAY_S
+        return super()._compute_campaign_delay(peers)
+
     def _can_detect_rollback(self) -> bool:
         """An active run controller has compared the store with enough servers of the cluster.
 
@@ -156,7 +176,8 @@ class CellController(Controller[CellWitness]):
         return self._should_campaign() and await super()._confirm_campaign()
 
     async def _get_summary(self, _: Connection, request: GetCellSummary) -> CellSummary:
-        self._first_poll_time = min(self._first_poll_time, self._membership.clock.time)
+        self._last_poll_time = self._membership.clock.time
+        self._first_poll_time = min(self._first_poll_time, self._last_poll_time)
         await self._checked.wait_until(lambda: self.active, STANDBY_HOLD_S)
         if not isinstance(self.active, CellTerm):
             raise RefusedError(f"{self._node.node.name} is a standby", NOT_ACTIVE)
