@@ -44,6 +44,11 @@ def _describe_isolation(store: TermStore, membership: Membership) -> Condition:
     cause = f"most servers do not answer {store.controller_name}, so their state is unknown"
     remedy = "check the network of the controllers, and then the power and network that the racks share"
     live_sites = {server.site for server in servers if server.name in live_servers}
+    # A cell's controller cannot tell whether the servers of other cells answer.
+    other_servers = [
+        server for server in membership.cluster_spec.servers if server.name not in membership.spec.servers_by_name
+    ]
+    live_sites.update(server.site for server in other_servers if server.slot_capacity)
     if silent_sites := sorted({server.site for server in servers if server.slot_capacity} - live_sites):
         cause = f"site {format_names(silent_sites)} is unreachable: {cause}"
         remedy = f"check the network link to site {format_names(silent_sites)}, and its power"

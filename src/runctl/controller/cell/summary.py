@@ -7,8 +7,6 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from runctl.controller.cell.dump_readiness import DumpReadiness
 from runctl.controller.cell.headroom import HeadroomRecorder
 from runctl.controller.cell.lag import LagEstimator
@@ -98,7 +96,7 @@ class SummaryBuilder:
             control_revision=mirror.get_view(CONTROL).get_revision(),
             spec_revision=mirror.get_view(SPEC).get_revision(),
             directives_revision=mirror.get_view(DIRECTIVES).get_revision(),
-            conditions=self._limit_to_own_modules(conditions),
+            conditions=conditions,
             loss_conditions=list(self._losses.list_conditions()),
             members=[
                 self._describe_member(member) for kind in CELL_KINDS for member in membership.list_home_members(kind)
@@ -130,15 +128,6 @@ class SummaryBuilder:
             if self._membership.is_foreign(member.node):
                 counts[member.node.server.name] += len(self._table.slots_by_owner.get(member.writer, ()))
         return dict(counts)
-
-    def _limit_to_own_modules(self, conditions: list[Condition]) -> list[Condition]:
-        """What affects this whole cell, such as a lack of storage, must not stop a partition that has no slot in it."""
-        if not conditions or len(self._membership.cluster_spec.cells) == 1:
-            return conditions
-        modules = tuple(sorted({slot.module for slot in self._membership.spec.slots}))
-        return [
-            replace(condition, modules=modules) if condition.modules is None else condition for condition in conditions
-        ]
 
     def _describe_member(self, member: Member) -> DaemonState:
         membership = self._membership

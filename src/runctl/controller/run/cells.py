@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import CELL_RECOVERIES, CELL_TERMS, DIRECTIVES, SPEC, TermRecord
@@ -24,6 +26,7 @@ from runctl.node.cell_client import CellClient, build_cell_directory
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary, GetMissingRedundancy
+from runctl.runs.exclusions import collect_slots, list_active_exclusions
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import RefusedError, TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
@@ -140,22 +143,38 @@ class CellMonitor:
         return next((cause for reply in replies for cause in reply.causes), None)
 
     def list_conditions(self) -> Iterator[Condition]:
-        spec, summaries = self._membership.spec, self.list_current_summaries()
+        summaries = self.list_current_summaries()
         for cell in self.cell_ids:
-            if cell in summaries:
-                yield from summaries[cell].conditions
-                continue
-            slots = [slot for slot in spec.slots if spec.cells_by_slot[slot.slot] == cell]
-            names = [node.name for node in spec.list_controllers(cell)]
-            yield Condition(
-                key=CELL_UNAVAILABLE_KEY,
-                health=Health.DEGRADED,
-                cause=f"no controller of cell {cell} answers, so nothing confirms that slots "
-                f"{format_slots(slot.slot for slot in slots)} are being saved",
-                remedy=f"check the processes {format_names(names)} with `runctl get processes` and `runctl logs`",
-                modules=tuple(sorted({slot.module for slot in slots})),
-                subjects=(f"cell {cell}",),
-            )
+            conditions = summaries[cell].conditions if cell in summaries else [self._describe_unavailable_cell(cell)]
+            yield from self._limit_to_included_modules(cell, conditions)
+
+    def _describe_unavailable_cell(self, cell: CellId) -> Condition:
+        spec = self._membership.spec
+        slots = [slot for slot, slot_cell in spec.cells_by_slot.items() if slot_cell == cell]
+        names = [node.name for node in spec.list_controllers(cell)]
+        return Condition(
+            key=CELL_UNAVAILABLE_KEY,
+            health=Health.DEGRADED,
+            cause=f"no controller of cell {cell} answers, so nothing confirms that slots "
+            f"{format_slots(spec.slots_by_id.keys() & slots)} are being saved",
+            remedy=f"check the processes {format_names(names)} with `runctl get processes` and `runctl logs`",
+            subjects=(f"cell {cell}",),
+        )
+
+    def _limit_to_included_modules(self, cell: CellId, conditions: list[Condition]) -> list[Condition]:
+        """What affects a whole cell, such as a lack of storage, stops only the partitions with included slots in it."""
+        spec = self._membership.spec
+        if len(spec.cells) == 1 or all(condition.modules is not None for condition in conditions):
+            return conditions
+        excluded_slots = collect_slots(list_active_exclusions(self._store.control))
+        slots = [slot for slot in spec.slots if spec.cells_by_slot[slot.slot] == cell]
+        modules = tuple(sorted({slot.module for slot in slots if slot.slot not in excluded_slots}))
+
+        def limit_condition(condition: Condition) -> Condition:
+            health = Health.AT_RISK if condition.health is Health.DEGRADED and not modules else condition.health
+            return replace(condition, modules=modules, health=health)
+
+        return [limit_condition(condition) if condition.modules is None else condition for condition in conditions]
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
         summaries = self.list_current_summaries()

@@ -1,0 +1,43 @@
+"""A cell that is switched off or has no controller affects neither the runs nor the alarms of the other cells."""
+
+import asyncio
+from functools import partial
+
+import pytest
+
+from runctl.protocol.queries import GetHealth
+from runctl.runs.exclusions import exclude_slots, include_slots
+from tests.simulation.health_checks import list_health_changes, run_health_script, sample_health
+from tests.simulation.lending import power_off_servers
+from tests.simulation.test_cell_outage import (
+    FAULTY_CELL,
+    FAULTY_SLOT,
+    kill_controllers,
+    start_checked_run,
+    use_separately_cabled_cells,
+)
+from tests.simulation.virtual_cluster import PARTITION
+
+
+def power_off_cell(cluster):
+    return power_off_servers(cluster, *cluster.spec.cells[FAULTY_CELL].servers)
+
+
+all_faults = pytest.mark.parametrize("fault", [power_off_cell, kill_controllers])
+
+
+@all_faults
+def test_cell_refuses_runs_only_while_it_has_an_included_slot(fault):
+    async def play_script(cluster, operator):
+        slots = frozenset(slot for slot, cell in cluster.spec.cells_by_slot.items() if cell == FAULTY_CELL)
+        await operator.commit_change(partial(exclude_slots, slots=slots, applies_to_dumps=True, reason="test"))
+        await asyncio.sleep(2)
+        for _ in fault(cluster):
+            assert "degraded" not in list_health_changes(await sample_health(cluster, operator, 8))
+            conditions = (await operator.controller.call(GetHealth())).conditions
+            assert not [condition for condition in conditions if "site site is unreachable" in condition.cause]
+            assert await start_checked_run(cluster, operator, PARTITION)
+            await operator.commit_change(partial(include_slots, slots=frozenset([FAULTY_SLOT]), reason=""))
+            assert list_health_changes(await sample_health(cluster, operator, 1), after_s=0.1) == ["degraded"]
+
+    run_health_script(play_script, edit_spec=use_separately_cabled_cells)
