@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.unknown_cells import UnknownCells
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.visibility import RECONNECT_TIMEOUT_S
 from runctl.controller.term_store import TermStore
@@ -107,15 +108,22 @@ class AlarmReconciler:
 
     def _retain_unknown_cells(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
         """A cell that cannot judge its servers raises no alarm about them, and its silence clears none."""
-        summaries = self._cells.list_current_summaries().values()
-        conclusive = [summary for summary in summaries if summary.is_silence_conclusive]
+        summaries = self._cells.list_current_summaries()
+        conclusive = {cell: summary for cell, summary in summaries.items() if summary.is_silence_conclusive}
         if len(conclusive) == len(self._cells.cell_ids):
             return conditions
-        doubtful_keys = {condition.key for summary in summaries for condition in summary.conditions}
-        doubtful_keys -= {condition.key for summary in conclusive for condition in summary.conditions}
+        doubtful_keys = {condition.key for summary in summaries.values() for condition in summary.conditions}
+        doubtful_keys -= {condition.key for summary in conclusive.values() for condition in summary.conditions}
         confirmed = {key: condition for key, condition in conditions.items() if key not in doubtful_keys}
         retained = self._retain_raised_conditions(conditions)
         retained.pop(CELL_UNAVAILABLE_KEY, None)
+        if conclusive:
+            unknown_cells = UnknownCells(self._membership.spec, set(self._cells.cell_ids) - conclusive.keys())
+            retained = {
+                key: part
+                for key, condition in retained.items()
+                if (part := condition if key in VISIBILITY_KEYS else unknown_cells.select_unknown_part(condition))
+            }
         for key in retained.keys() & confirmed.keys():
             # Cells share keys, so another cell's slots must not replace those of the unknown cell in an alarm.
             if retained[key].exceeds_condition(confirmed[key]):
