@@ -38,6 +38,9 @@ class Borrower(Struct, frozen=True, omit_defaults=True):
     shares: dict[str, CapacityShare] = {}
     # Storage nodes of other cells that may take this cell's new data. Their own cells go on using them.
     storage_nodes: tuple[str, ...] = ()
+    # Those of `unplaced_slots` whose owners run but cannot save them, and the servers that recently had such a fault.
+    blocked_slots: tuple[SlotId, ...] = ()
+    blocked_servers: tuple[str, ...] = ()
 
 
 # A cell that neither borrows nor requests anything has no entry.

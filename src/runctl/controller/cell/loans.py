@@ -129,13 +129,24 @@ class LoanReconciler:
         }
         copies = copy_candidates(capacity.ledger.processes.values(), omits_excluded_slots=not counts_excluded_slots)
         processes = {process.node: process for process in copies}
+        blocked_slots, blocked_servers = self._get_blocked_slots(), self._leases.list_blocked_servers()
         for node, process in processes.items():
             process.is_available &= node not in removed_nodes
             for load in list_included_loads(process.slot_loads):
-                if not process.is_available or load.slot in loads:
+                if load.slot in blocked_slots and process.server in blocked_servers:
+                    loads[load.slot] = capacity.build_load(load.slot, excluded_servers=blocked_servers)
+                elif not process.is_available or load.slot in loads:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=(process.server,))
         placement = _fill_processes(processes, list(loads.values()))
         return Forecast(processes, tuple(sorted(loads.keys() - placement.keys())))
+
+    def _get_blocked_slots(self) -> set[SlotId]:
+        """Return the slots for which other blocked servers, which probably share the owner's fault, have no room.
+
+        When a front-end fails, all its writers seem to be blocked until the controller notices. So these slots count
+        only once a fault has lasted long enough to leave some slot unserved.
+        """
+        return self._leases.blocked_owner_slots if self._leases.unserved_slots else set()
 
     def _has_displaced_slots(self) -> bool:
         processes = self._leases.get_planner().capacity.ledger.processes.values()
@@ -184,11 +195,14 @@ class LoanReconciler:
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
         returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
         shares = borrower.shares | {node: share for node, share in used_shares.items() if node in returned}
+        blocked_slots = tuple(sorted(self._get_blocked_slots().intersection(forecast.unplaced_slots)))
         return Borrower(
             unplaced_slots=forecast.unplaced_slots,
             storage_racks=self._build_storage_request(storage_nodes),
             shares={node: share for node, share in shares.items() if share.slot_count},
             storage_nodes=tuple(node for node in borrower.storage_nodes if node not in returned),
+            blocked_slots=blocked_slots,
+            blocked_servers=self._leases.list_blocked_servers() if blocked_slots else (),
         )
 
     def _measure_use(self, process: Candidate | None) -> CapacityShare:
@@ -222,8 +236,15 @@ class LoanReconciler:
 
     def _list_requested_loads(self, borrower: Borrower) -> list[SlotLoad]:
         spec = self._membership.cluster_spec
+        blocked_servers = tuple(sorted({*borrower.blocked_servers, *self._leases.list_blocked_servers()}))
+        excluded_servers = dict.fromkeys(borrower.blocked_slots, blocked_servers)
         return [
-            SlotLoad(slot, spec.slots_by_id[slot].dump_bytes_per_s, cabled_servers=spec.cabled_servers.get(slot))
+            SlotLoad(
+                slot,
+                spec.slots_by_id[slot].dump_bytes_per_s,
+                excluded_servers=excluded_servers.get(slot, ()),
+                cabled_servers=spec.cabled_servers.get(slot),
+            )
             for slot in borrower.unplaced_slots
             if slot in spec.slots_by_id
         ]

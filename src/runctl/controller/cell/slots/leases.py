@@ -121,6 +121,10 @@ class LeaseReconciler:
         self.unreserved_slots: set[SlotId] = set()
         # The slots that wait for a new owner, or none of whose writers works. Another cell may lend them capacity.
         self.unserved_slots: set[SlotId] = set()
+        # A writer is blocked if it reports a fault of a front-end or of storage that the controller finds working.
+        # These are the slots whose owners are blocked, and when each server last had a blocked writer.
+        self.blocked_owner_slots: set[SlotId] = set()
+        self._server_block_times: dict[str, float] = {}
         self._arrival_time = self._clock.time
         # `_refresh_cluster` keeps these three current.
         self._can_place, self._view = False, ControllerView.INCOMPLETE
@@ -167,6 +171,11 @@ class LeaseReconciler:
     def displace_excluded_slots(self, loads: Sequence[SlotLoad], processes: Sequence[Candidate]) -> None:
         """Start to make room in `processes` for `loads`, which are another cell's."""
         self._set_targets(dict.fromkeys(self.get_planner().displace_excluded_slots(loads, processes).excluded_slots))
+
+    def list_blocked_servers(self) -> tuple[str, ...]:
+        """A server that has lost all its leases reports no fault, so its last one counts for a while."""
+        min_time = self._clock.time - self._membership.spec.ring_depth_s
+        return tuple(sorted(server for server, time in self._server_block_times.items() if time > min_time))
 
     def list_conditions(self) -> Iterator[Condition]:
         yield from self._bottlenecks.list_conditions()
@@ -359,6 +368,7 @@ class LeaseReconciler:
         statuses = self._writers.describe_writers(record, planner.nodesets.selector, planner.capacity.draining_servers)
         timeout_s = self._membership.timing.eviction_timeout_s
         history.observe_writers(record, statuses, self._clock.time, timeout_s, self._view is ControllerView.CURRENT)
+        self._record_blocked_writers(record, statuses)
         if slot not in self._commits:
             self._change_leases(record, statuses, history)
         _update_set(self._unprotected_slots, slot, self._is_unprotected(record, statuses))
@@ -371,6 +381,16 @@ class LeaseReconciler:
         else:
             del self._histories[slot]
         self._slot_reconciled.notify()
+
+    def _record_blocked_writers(self, record: SlotRecord, statuses: Statuses) -> None:
+        writers = [
+            writer
+            for writer, status in statuses.items()
+            if status.is_current and status.is_at_fault and not status.lacks_capacity
+        ]
+        _update_set(self.blocked_owner_slots, record.slot, record.owner in writers)
+        for writer in writers:
+            self._server_block_times[self._membership.members[writer.node].node.server.name] = self._clock.time
 
     def _change_leases(self, record: SlotRecord, statuses: Statuses, history: SlotHistory) -> None:
         slot, planner = record.slot, self._planner

@@ -1,0 +1,37 @@
+"""A loan must give the borrower room that its slots can really use, in one step."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.model.cells import CellSpec
+from runctl.model.slot_ranges import compress_slots
+from tests.simulation.faults import cut_links
+from tests.simulation.lending import divide_into_cells, read_owner_servers, run_lending_script
+from tests.simulation.scenario import wait_until_capturing
+from tests.simulation.virtual_cluster import FRONTEND
+
+
+def divide_slots(spec, slot_counts, slot_capacities):
+    """Return the cells of `divide_into_cells`, where cell N has `slot_counts[N]` slots."""
+    spec = divide_into_cells(spec, slot_capacities)
+    slots, cells = [], []
+    for cell, slot_count in zip(spec.cells, slot_counts, strict=True):
+        slot_ids = range(len(slots), len(slots) + slot_count)
+        slots += [replace(spec.slots[0], slot=slot) for slot in slot_ids]
+        cells.append(CellSpec(compress_slots(slot_ids), cell.servers))
+    return replace(spec, slots=tuple(slots), assigned_cells=tuple(cells))
+
+
+@pytest.mark.parametrize("cut_servers", [("r00", "r01"), ("r00", "r01", "r02"), ("r00", "r01", "r10")])
+@pytest.mark.parametrize("peer", ["frontend", "storage"])
+def test_room_on_servers_that_cannot_save_prevents_no_loan(cut_servers, peer):
+    async def play_script(cluster, operator):
+        storage_hosts = [cluster.nodes[name].address.host for name in cluster.disks]
+        for _ in cut_links(cluster, cut_servers, [FRONTEND.host] if peer == "frontend" else storage_hosts):
+            await asyncio.sleep(15)
+            assert set(read_owner_servers(cluster)).isdisjoint(cut_servers)
+            await wait_until_capturing(cluster, operator)
+
+    run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (4, 5)))
