@@ -13,6 +13,8 @@ requires. A cell now waits for its own servers for at most 3 s after an active r
 covers a restart of all of a cell's controllers, and a cell that is added before its servers run. It still compares etcd with each
 of its storage nodes that is present or returns. A rollback of which only the absent servers know is therefore noticed when one of
 them returns, as with one cell.
+The first version still lost ticks, because each borrowed process that connected restarted the 3 s wait for booting servers. Only the
+cell's own processes do that now.
 
 **Test:** `tests/simulation/test_cell_elections.py::test_cell_without_servers_resumes_after_all_controllers_restart`
 

@@ -263,7 +263,10 @@ class LeaseReconciler:
         if member.node.kind in (NodeKind.READOUT, NodeKind.STORAGE):
             self.queue_refresh()
         if member.node.kind is NodeKind.READOUT:
-            self._arrival_time, self._has_capacity_changed = self._clock.time, True
+            self._has_capacity_changed = True
+            # The arrival of a borrowed process is no sign that the cell's own are starting.
+            if not self._membership.is_foreign(member.node):
+                self._arrival_time = self._clock.time
             if not member.is_reachable:
                 self.get_planner().capacity.refresh_process(member)
             self._queue_slots(self._table.slots_by_node[member.node.name])
