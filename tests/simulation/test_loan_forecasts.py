@@ -1,14 +1,16 @@
 """A loan must give the borrower room that its slots can really use, in one step."""
 
 import asyncio
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from runctl.etcd.keys import EVENTS
 from runctl.model.cells import CellSpec
 from runctl.model.slot_ranges import compress_slots
 from tests.simulation.faults import cut_links
-from tests.simulation.lending import divide_into_cells, read_owner_servers, run_lending_script
+from tests.simulation.lending import divide_into_cells, power_off_servers, read_owner_servers, run_lending_script
 from tests.simulation.scenario import wait_until_capturing
 from tests.simulation.virtual_cluster import FRONTEND
 
@@ -24,6 +26,10 @@ def divide_slots(spec, slot_counts, slot_capacities):
     return replace(spec, slots=tuple(slots), assigned_cells=tuple(cells))
 
 
+def count_loans(cluster):
+    return [event.kind for event in cluster.read_table(EVENTS).values()].count("capacity_borrowed")
+
+
 @pytest.mark.parametrize("cut_servers", [("r00", "r01"), ("r00", "r01", "r02"), ("r00", "r01", "r10")])
 @pytest.mark.parametrize("peer", ["frontend", "storage"])
 def test_room_on_servers_that_cannot_save_prevents_no_loan(cut_servers, peer):
@@ -35,3 +41,22 @@ def test_room_on_servers_that_cannot_save_prevents_no_loan(cut_servers, peer):
             await wait_until_capturing(cluster, operator)
 
     run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (4, 5)))
+
+
+def use_uneven_rates(bandwidth_bytes_per_s, spec):
+    spec = divide_slots(spec, (18, 3), (6, 7))
+    slots = [replace(slot, raw_bytes_per_s=1000.0 * (1 + slot.slot * 7 % 11)) for slot in spec.slots]
+    servers = [replace(server, bandwidth_bytes_per_s=bandwidth_bytes_per_s) for server in spec.servers]
+    return replace(spec, slots=tuple(slots), servers=tuple(servers))
+
+
+@pytest.mark.parametrize("bandwidth_bytes_per_s", [None, 80_000])
+def test_slots_with_uneven_rates_fit_their_first_loan(bandwidth_bytes_per_s, monkeypatch):
+    async def play_script(cluster, _operator):
+        for _ in power_off_servers(cluster, "r00", "r01", "r02"):
+            await asyncio.sleep(12)
+            assert count_loans(cluster) == 1
+
+    # A measurement of rates needs a real disk and clock.
+    monkeypatch.setattr("runctl.controller.cell.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
+    run_lending_script(play_script, edit_spec=partial(use_uneven_rates, bandwidth_bytes_per_s))

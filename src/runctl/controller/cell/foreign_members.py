@@ -10,6 +10,7 @@ controller invites these daemons and dismisses them. A standby admits whichever 
 
 import asyncio
 import contextlib
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -53,7 +54,8 @@ def compute_share(spec: ClusterSpec, loans: Loans, cell: CellId, node: NodeSpec)
         limit = CapacityShare(remainder.slot_count, remainder.bytes_per_s + sibling_bytes_per_s)
         share = borrower.shares.get(node.name, CapacityShare()).limit_to_share(limit)
         if borrowing_cell == cell and spec.find_node_cell(node) != cell:
-            return share
+            # Without a limit on the server's bandwidth, any slot fits the room that was lent for another.
+            return share if node.server.bandwidth_bytes_per_s else CapacityShare(share.slot_count, math.inf)
         remainder = remainder.subtract_share(share)
     return remainder if spec.find_node_cell(node) == cell else CapacityShare()
 

@@ -6,6 +6,7 @@ how much capacity they have, and the lease reconciler then places slots as it al
 
 import asyncio
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -48,6 +49,17 @@ def _fill_processes(processes: Mapping[str, Candidate], loads: Sequence[SlotLoad
         if load.slot in placement:
             processes[placement[load.slot]].slot_loads.append(load)
     return placement
+
+
+def _divide_spare_bandwidth(processes: Mapping[str, Candidate], placement: Mapping[SlotId, str]) -> dict[str, float]:
+    """Return, by node, the unused bandwidth of `processes` for each slot that `placement` has put there."""
+    slot_counts, spare_rates = Counter(placement.values()), {}
+    for node in slot_counts:
+        pool = [processes[node], *processes[node].siblings]
+        spare_rate = sum(process.bandwidth_bytes_per_s - _sum_loads(process.slot_loads).bytes_per_s for process in pool)
+        # Rounding up adds less than 1 to each slot's rate.
+        spare_rates[node] = max(0.0, spare_rate / sum(slot_counts[process.node] for process in pool) - 1)
+    return spare_rates
 
 
 def _list_storage_rows(spec: ClusterSpec) -> set[str]:
@@ -267,11 +279,14 @@ class LoanReconciler:
         """Room that is only reserved for standbys is lent too, just as one of this cell's own slots would get it."""
         if not (loads := self._list_requested_loads(borrower)):
             return borrower
-        placement = _fill_processes(self._forecast_home_processes(removed_servers, counts_excluded_slots), loads)
-        shares = dict(borrower.shares)
+        processes = self._forecast_home_processes(removed_servers, counts_excluded_slots)
+        placement, max_bytes_per_s = _fill_processes(processes, loads), max(load.dump_bytes_per_s for load in loads)
+        shares, spare_rates = dict(borrower.shares), _divide_spare_bandwidth(processes, placement)
         for load in loads:
             if node := placement.get(load.slot):
-                shares[node] = shares.get(node, CapacityShare()).add_share(_sum_loads([load]))
+                # The borrower may choose another slot for this room. It returns the bandwidth that it does not use.
+                bytes_per_s = min(max_bytes_per_s, load.dump_bytes_per_s + spare_rates[node])
+                shares[node] = shares.get(node, CapacityShare()).add_share(CapacityShare(1, math.ceil(bytes_per_s)))
         unplaced_slots = tuple(slot for slot in borrower.unplaced_slots if slot not in placement)
         return replace(borrower, unplaced_slots=unplaced_slots, shares=shares)
 
