@@ -10,7 +10,7 @@
 
 Filtering by the stored epoch alone would lose data: a node acknowledges a tick that it holds without writing it again, so a valid writer's saved tick can carry a dropped epoch.
 A node therefore remembers what it has admitted from each epoch, and its answer lists that. Nothing is ignored while logs are rebuilt, or while a listed lease names an earlier boot of the node.
-So if such a node restarts before those ticks are decided, they can still be adopted. Their bytes are correct.
+So if such a node restarts before those ticks are decided, they can still be adopted. Their bytes are correct. An expected failure shows this; closing it needs the admissions on disk, and so a sync for each duplicate.
 
 **Test.** `tests/simulation/test_missed_fence.py` and `tests/unit/log/test_dropped_epochs.py`. In the tester's case, the cut-off nodes took 3,823 such fragments, and none was archived.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import pytest
 from crc32c import crc32c
 from msgspec.structs import replace
 
@@ -14,11 +15,19 @@ from runctl.model.ticks import floor_to_grid
 from runctl.protocol.queries import MoveSlots
 from runctl.protocol.storage import Append, AppendEntry, AppendResult, Priority
 from tests.simulation import scenario
+from tests.simulation.faults import restart_nodes
 from tests.simulation.test_fencing_rules import cut_nodes, is_listed, wait_until
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload, use_two_replicas
 
+RESTART_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="if a storage node that missed a fence restarts soon after, a retired writer's data can enter the log",
+)
 
-def test_append_of_a_dropped_epoch_between_runs_is_not_committed():
+
+@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=RESTART_BUG)])
+def test_append_of_a_dropped_epoch_between_runs_is_not_committed(is_restarted):
     async def play_script(cluster, operator):
         lease, log = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), (1, Stream.REDUCED)
         replica = lease.nodeset[0]
@@ -35,6 +44,7 @@ def test_append_of_a_dropped_epoch_between_runs_is_not_committed():
             reply = await operator.peers.call(cluster.nodes[replica.node].address, Append([entry]), 1.0)
             assert reply.results == [AppendResult.SYNCED]
         await asyncio.sleep(5)
+        restart_nodes(cluster, [replica.node] if is_restarted else [])
         await operator.start_run()
         await asyncio.sleep(1)
         await operator.controller.call(MoveSlots([1], None, "operator"))
