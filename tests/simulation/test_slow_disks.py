@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from runctl.model.health import Health
 from runctl.model.leases import WriterRole
+from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetHealth
 from tests.simulation import scenario
-from tests.simulation.test_fencing_rules import cut_power
+from tests.simulation.test_fencing_rules import cut_nodes, cut_power
+from tests.simulation.test_storage_repair import check_copies, list_nodes, restart_with_disk, run_storage_script
 from tests.simulation.virtual_cluster import use_two_replicas
 
 
@@ -56,3 +58,19 @@ def test_health_is_at_risk_for_as_long_as_an_avoided_disk_is_the_only_spare():
         assert not await list_risks(operator)
 
     scenario.run_script(play_script, edit_spec=partial(use_three_storage_racks, has_second_disk=False))
+
+
+@pytest.mark.parametrize("is_disk_hung", [True, False])
+def test_repair_turns_to_other_nodes_if_the_wiped_one_takes_no_copy(is_disk_hung):
+    async def play_script(cluster, _operator, extent):
+        wiped_node = list_nodes(extent)[0]
+        with cut_nodes(cluster, cluster.disks, cluster.disks):
+            restart_with_disk(cluster, wiped_node, {})
+            await asyncio.sleep(0.3)
+            cluster.disks[wiped_node].get_latency = lambda: 1000 * is_disk_hung
+            await asyncio.sleep(5)
+        with cut_nodes(cluster, [] if is_disk_hung else [wiped_node], cluster.disks):
+            await asyncio.sleep(DISK_CALL_TIMEOUT_S + 10 if is_disk_hung else 10)
+            check_copies(cluster, extent, 2)
+
+    run_storage_script(play_script)

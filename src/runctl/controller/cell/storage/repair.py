@@ -21,7 +21,7 @@ from runctl.controller.cell.storage.lost_nodes import ArchiveLookup, LostNodeHan
 from runctl.controller.cell.storage.replication import Replication
 from runctl.controller.cell.storage.transfers import Route, TransferScheduler
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import StorageNode, is_node_state_unknown
+from runctl.controller.servers.storage_nodes import LatencyClass, StorageNode, is_node_state_unknown
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.log.commit import limit_extent_changes
@@ -189,6 +189,11 @@ class RepairReconciler:
         if is_evacuation and self._store.control.is_dump_in_progress:
             return []
         targets = part.list_targets(part.list_incomplete_nodes())
-        if targets or any(is_node_state_unknown(self._membership, copy.replica.node) for copy in part.copies):
+        # A wiped node is refilled by preference, but one that takes no copy must not leave the ticks without one.
+        can_refill = any(
+            node.latency_class < LatencyClass.STALLING and not self._transfers.has_recent_failure(node.name)
+            for node in targets
+        )
+        if can_refill or any(is_node_state_unknown(self._membership, copy.replica.node) for copy in part.copies):
             return targets
         return part.list_targets(self._tracker.snapshot.nodes.values())

@@ -104,6 +104,9 @@ class TransferScheduler:
         """Whether every range has been tried, and `record_repairs` has nothing to write."""
         return not self.range_counts and not self._repaired_slots
 
+    def has_recent_failure(self, target: str) -> bool:
+        return any(failed_target == target for _, failed_target in self._failed_pairs)
+
     def add_ranges(self, route: Route, log: LogId, ranges: list[TickRange]) -> None:
         self._drop_outdated_ranges()
         self._queues[route].ranges.extend(LogRange(*log, *ticks) for ticks in ranges)
