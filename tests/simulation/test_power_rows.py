@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from runctl.model.extents import clip_extents
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
+from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, to_ticks
 from runctl.protocol.queries import GetHealth, GetLogLayouts
 from tests.simulation import scenario
@@ -80,4 +81,13 @@ def test_cell_in_one_row_borrows_storage_in_another():
         await asyncio.sleep(8)
         assert (cluster.read_slot_record(0).last_epoch, await get_condition_keys(operator)) == (epoch, set())
 
+    scenario.run_script(play_script, edit_spec=use_one_row_per_cell)
+
+
+def test_lent_disks_reserve_space_for_the_dumps_of_both_cells(monkeypatch):
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(10)
+        assert {cluster.daemons[node].service.log.space.dump_reserve_bytes for node in cluster.disks} == {2000}
+
+    monkeypatch.setattr(ClusterSpec, "compute_dump_reserve", lambda *_: 1000)
     scenario.run_script(play_script, edit_spec=use_one_row_per_cell)

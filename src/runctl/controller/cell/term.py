@@ -198,7 +198,7 @@ class CellTerm(ActiveTerm):
         self.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
         self.router.add(
             GetStorageSettings,
-            lambda _, request: build_storage_settings(membership.home_spec, store.directives, slots, request),
+            lambda _, request: build_storage_settings(membership, store, slots, request),
         )
         return repair
 
