@@ -1,0 +1,71 @@
+"""Every move of a slot is in the event log."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from runctl.etcd.keys import EVENTS, SLOTS
+from runctl.protocol.queries import MoveSlots, SlotOrigin
+from runctl.transport.errors import RefusedError, TransportError
+from tests.simulation.scenario import run_script
+
+
+def read_origin(cluster):
+    record = cluster.read_slot_record(0)
+    return SlotOrigin(0, cluster.nodes[record.owner.node].server.name, record.epoch)
+
+
+def count_move_events(inject_fault):
+    """Move slot 0, and call `inject_fault` as etcd applies that."""
+    counts = []
+
+    async def play_script(cluster, operator):
+        origin, apply_transaction = read_origin(cluster), cluster.store.apply_transaction
+
+        def apply_and_inject(transaction):
+            result = apply_transaction(transaction)
+            if SLOTS.build_key(0) in transaction.puts and read_origin(cluster).server != origin.server:
+                cluster.store.apply_transaction = apply_transaction
+                inject_fault(cluster)
+            return result
+
+        cluster.store.apply_transaction = apply_and_inject
+        with contextlib.suppress(TransportError):
+            await operator.controller.call(MoveSlots([0], None, "operator", origins=[origin]))
+        await asyncio.sleep(5)
+        events = cluster.read_table(EVENTS).values()
+        counts.append(sum(event.kind == "slots_moved" and 0 in event.slots for event in events))
+
+    run_script(play_script)
+    return counts[0]
+
+
+def test_move_has_one_event():
+    assert count_move_events(lambda cluster: None) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a move that etcd applied but did not confirm has no event"
+)
+def test_move_whose_commit_reply_is_lost_has_an_event():
+    assert count_move_events(lambda cluster: setattr(cluster.store, "lost_reply_count", 1)) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a killed controller loses the events of its last decisions"
+)
+def test_move_whose_controller_is_killed_has_an_event():
+    assert count_move_events(lambda cluster: cluster.kill_node(cluster.read_term(0).node)) == 1
+
+
+def test_retry_of_an_unfinished_move_does_not_undo_a_newer_one():
+    async def play_script(cluster, operator):
+        origin = read_origin(cluster)
+        (move,) = (await operator.controller.call(MoveSlots([0], None, "operator"))).moves
+        (target,) = {"r0", "r1", "r2"} - {move.source_server, move.target_server}
+        with pytest.raises(RefusedError, match="use a new request ID"):
+            await operator.controller.call(MoveSlots([0], target, "operator", origins=[origin]))
+        assert read_origin(cluster).server == move.target_server
+
+    run_script(play_script)
