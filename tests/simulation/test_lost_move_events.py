@@ -16,9 +16,8 @@ def read_origin(cluster):
     return SlotOrigin(0, cluster.nodes[record.owner.node].server.name, record.epoch)
 
 
-def count_move_events(inject_fault):
+def check_move_event(inject_fault):
     """Move slot 0, and call `inject_fault` as etcd applies that."""
-    counts = []
 
     async def play_script(cluster, operator):
         origin, apply_transaction = read_origin(cluster), cluster.store.apply_transaction
@@ -35,28 +34,24 @@ def count_move_events(inject_fault):
             await operator.controller.call(MoveSlots([0], None, "operator", origins=[origin]))
         await asyncio.sleep(5)
         events = cluster.read_table(EVENTS).values()
-        counts.append(sum(event.kind == "slots_moved" and 0 in event.slots for event in events))
+        assert [event.slots for event in events if (event.kind, event.actor) == ("slots_moved", "operator")] == [(0,)]
 
     run_script(play_script)
-    return counts[0]
 
 
 def test_move_has_one_event():
-    assert count_move_events(lambda cluster: None) == 1
+    check_move_event(lambda cluster: None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a move that etcd applied but did not confirm has no event"
-)
 def test_move_whose_commit_reply_is_lost_has_an_event():
-    assert count_move_events(lambda cluster: setattr(cluster.store, "lost_reply_count", 1)) == 1
+    check_move_event(lambda cluster: setattr(cluster.store, "lost_reply_count", 1))
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a killed controller loses the events of its last decisions"
 )
 def test_move_whose_controller_is_killed_has_an_event():
-    assert count_move_events(lambda cluster: cluster.kill_node(cluster.read_term(0).node)) == 1
+    check_move_event(lambda cluster: cluster.kill_node(cluster.read_term(0).node))
 
 
 def test_retry_of_an_unfinished_move_does_not_undo_a_newer_one():

@@ -373,6 +373,7 @@ class LeaseReconciler:
         history.observe_writers(record, statuses, self._clock.time, timeout_s, self._view is ControllerView.CURRENT)
         self._record_blocked_writers(record, statuses)
         if slot not in self._commits:
+            self._moves.observe_owner(slot, record.owner)
             self._change_leases(record, statuses, history)
         _update_set(self._unprotected_slots, slot, self._is_unprotected(record, statuses))
         _update_set(self._watched_slots, slot, slot in self._blocked_slots or not _is_steady(record, statuses))
@@ -484,6 +485,9 @@ class LeaseReconciler:
         self._has_capacity_changed = True
         self._slot_reconciled.notify()
         if outcome.cancelled() or outcome.result() is not Outcome.APPLIED:
+            if old.owner != new.owner and not outcome.cancelled() and outcome.result() is Outcome.UNKNOWN:
+                change = OwnerChange(slot, old.owner, new.owner)
+                self._moves.add_unconfirmed_change(change, owner_cause, self._actors.get(slot))
             self._work.add_delayed_item(self._reconcile_slot, slot, WorkPriority.LEASES, self._get_check_interval())
             return
         self._queue_slots([slot])

@@ -31,8 +31,18 @@ class MoveRecorder:
         self._work = work
         self._record_event = record_event
         self._changes: defaultdict[EventKey, list[OwnerChange]] = defaultdict(list)
+        self._unconfirmed: dict[SlotId, tuple[OwnerChange, Cause | None, str | None]] = {}
+
+    def add_unconfirmed_change(self, change: OwnerChange, cause: Cause | None, actor: str | None) -> None:
+        """The commit of `change` has an unknown outcome, so its event waits until the slot's record shows it."""
+        self._unconfirmed[change.slot] = change, cause, actor
+
+    def observe_owner(self, slot: SlotId, owner: Writer | None) -> None:
+        if slot in self._unconfirmed and self._unconfirmed[slot][0].target == owner:
+            self.add_change(*self._unconfirmed[slot])
 
     def add_change(self, change: OwnerChange, cause: Cause | None, actor: str | None) -> None:
+        self._unconfirmed.pop(change.slot, None)
         self._changes[EventKey(cause, change.target is not None, actor)].append(change)
         delay_s = self._membership.timing.progress_interval_s
         self._work.add_delayed_item(self.flush_events, None, WorkPriority.LEASES, delay_s)
