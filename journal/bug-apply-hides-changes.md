@@ -11,6 +11,9 @@ even under another operator's lock. The next `apply` made both changes without l
 the default run type, or of the partition that a process follows, is listed. Replacing the stored text needs every
 control lock.
 
-**Test:** `tests/unit/api/test_hidden_changes.py`.
+Listing alone left the tester's case failing, because the required process still left its run. Such a reordering is now
+refused during the run, which stops that case at its first `apply`.
+
+**Test:** `tests/unit/api/test_hidden_changes.py`, and the refusal in `tests/unit/runs/test_spec_change.py`.
 
 **Cost:** A parameter that changes from `1` to `1.0` now causes a configure.

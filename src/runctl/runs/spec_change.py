@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from runctl.model.control import ConfigChange, RunRecord, RunState
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.processes import find_followed_partition
 from runctl.model.schedule import Exclusion
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
@@ -30,6 +31,7 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
     """
     old_slots, new_slots = old_spec.slots_by_id, change.spec.slots_by_id
     _change_partitions(change, old_spec)
+    _check_first_partition(change, old_spec)
     _check_queued_types(change)
     _check_open_run_overrides(change)
     if removed := frozenset(old_slots.keys() - new_slots.keys()):
@@ -44,6 +46,21 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
     if altered:
         _check_slots_idle(change, altered)
     _record_generation(change)
+
+
+def _check_first_partition(change: ControlChange, old_spec: ClusterSpec) -> None:
+    """A process that names no partition follows the first, so a new order would take it out of its run."""
+    processes = {process.name: process for process in change.spec.processes}
+    for old in old_spec.processes:
+        new, name = processes.get(old.name), find_followed_partition(old_spec, old)
+        if not (name and new and new.required and old.partition is None and new.partition is None):
+            continue
+        run = change.control.get_current_run(name)
+        if run and find_followed_partition(change.spec, new) not in (None, name):
+            raise RefusedError(
+                f"the required process {old.name} follows the first partition, and would leave run {run.number}; "
+                f"keep partition {name} first, or stop the run"
+            )
 
 
 def _check_queued_types(change: ControlChange) -> None:

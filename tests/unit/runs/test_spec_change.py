@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import compute_requested_ranges
-from runctl.model.spec import PartitionSpec, RunTypeSpec
+from runctl.model.spec import PartitionSpec, ProcessSpec, RunTypeSpec
 from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.runs.coverage import derive_schedule, list_record_slots
 from runctl.runs.exclusions import exclude_slots, list_active_exclusions
@@ -112,3 +112,13 @@ def test_slot_that_is_added_just_before_a_dump_is_extended_joins_it(scenario):
     dump = scenario.send_alert(202)
     assert (dump.number, list_record_slots(dump)) == (1, [0, 1, 2, 3, 4])
     assert describe_coverage(dump, 4) == [(95, 201, "excluded"), (201, 302, "requested")]
+
+
+def test_order_of_partitions_cannot_take_a_required_process_out_of_its_run(scenario):
+    process = ProcessSpec(name="builder", command=("true",), required=True, follows_run_state=True)
+    change_spec(scenario, 90, processes=(process,))
+    scenario.start_run(100)
+    with pytest.raises(RefusedError, match="would leave run 1"):
+        change_spec(scenario, 110, partitions=SPEC.partitions[::-1])
+    scenario.finish_run(120)
+    change_spec(scenario, 130, partitions=SPEC.partitions[::-1])
