@@ -97,3 +97,17 @@ def test_repeated_deferred_pause_returns_its_first_result(api, client):
     client.resume_run(wait=False)
     finish_transition(api)
     assert client.pause_run(request_id="pause").state == "paused"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="`run next --no-wait` that needs a configure succeeds before any writer has confirmed the new run",
+)
+def test_next_with_a_configure_needs_the_writers_even_without_waiting(api, client):
+    configure_partition(api, "physics")
+    client.start_run(wait=False)
+    client.enqueue_run(run_type="pulser", duration_s=600)
+    api.held_slots.clear()
+    response = api.create_http_client(api.expert_token).post("/api/v1/runs/next?wait=false", json={})
+    assert not response.is_success
