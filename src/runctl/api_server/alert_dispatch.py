@@ -63,7 +63,7 @@ class Acknowledgement(NamedTuple):
 class PendingAlert:
     """An acceptance that no other process knows is renewed once its look-back has left the ring.
 
-    Otherwise a frozen API server that wakes would claim to have requested in time ticks that are gone.
+    Otherwise a frozen API server that wakes would capture less than a whole dump, and report a stall.
     """
 
     def __init__(self, spec: ClusterSpec, alert: Alert) -> None:

@@ -131,6 +131,8 @@ class Alert(Struct, frozen=True, kw_only=True, omit_defaults=True):
     request_id: str = ""
     # No client has been given this window, so any other acceptance of the ID may replace it. Never set in etcd.
     is_provisional: bool = False
+    # How long before `accepted_tick` the source sent the alert, as when an API server was frozen.
+    delay_ticks: int = 0
 
     @property
     def key(self) -> tuple[str, bool]:
@@ -143,6 +145,7 @@ class Alert(Struct, frozen=True, kw_only=True, omit_defaults=True):
             stop_tick=self.stop_tick,
             accepted_tick=self.accepted_tick,
             is_dump=True,
+            delay_ticks=self.delay_ticks,
         )
 
 

@@ -25,6 +25,8 @@ class Window(Struct, frozen=True, kw_only=True):
     # None means every module.
     modules: tuple[str, ...] | None = None
     is_dump: bool = False
+    # How long before `accepted_tick` its alert was sent. What left the ring meanwhile was requested in time.
+    delay_ticks: int = 0
 
     def covers_stream(self, slot: SlotSpec, stream: Stream) -> bool:
         return slot.resolve_stream(self.stream) is stream and (self.modules is None or slot.module in self.modules)
@@ -70,7 +72,10 @@ def list_timely_ranges(windows: Iterable[Window], ring_depth_ticks: int, grid_ti
     """Return the ticks of `windows` whose loss cannot be attributed to a late alert."""
     reach_ticks = int(ring_depth_ticks * (1 - LATE_FRACTION))
     return merge_ranges(
-        (max(window.start_tick, ceil_to_grid(window.accepted_tick - reach_ticks, grid_ticks)), window.stop_tick)
+        (
+            max(window.start_tick, ceil_to_grid(window.accepted_tick - window.delay_ticks - reach_ticks, grid_ticks)),
+            window.stop_tick,
+        )
         for window in windows
     )
 

@@ -53,7 +53,8 @@ def choose_accepted_tick(issued_tick: Tick, present_tick: Tick) -> Tick:
 
 def renew_acceptance(spec: ClusterSpec, alert: Alert, accepted_tick: Tick) -> Alert:
     renewed = build_alert(spec, alert.id, alert.source, alert.trigger_tick, accepted_tick, alert.is_drill)
-    return replace(renewed, request_id=alert.request_id, is_provisional=alert.is_provisional)
+    delay_ticks = alert.delay_ticks + accepted_tick - alert.accepted_tick
+    return replace(renewed, delay_ticks=delay_ticks, request_id=alert.request_id, is_provisional=alert.is_provisional)
 
 
 def sort_acceptances(alerts: Iterable[Alert]) -> list[Alert]:
