@@ -57,7 +57,7 @@ class MetricSet:
             ("min_ring_headroom_seconds", "The lowest ring headroom of any slot.", status.min_ring_headroom_s),
             ("stale_writes", "Stale-epoch writes that the running storage nodes rejected.", status.stale_write_count),
             ("excluded_slots", "Slots that operators have excluded.", len(status.excluded)),
-            ("dump_in_progress", "1 during a dump or a drill.", status.dump_number is not None),
+            ("dump_in_progress", "1 during a dump or a drill.", status.is_dump_in_progress()),
             ("unacknowledged_alarms", "Alarms neither acknowledged nor shelved.", status.unacknowledged_alarm_count),
         ):
             self._add_gauge(name, description, [], [[value]])

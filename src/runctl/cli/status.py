@@ -68,6 +68,12 @@ def _watch_in_terminal() -> None:
                 live.update(Text.assemble(banner, "\n\n", (text.plain, "dim")), refresh=True)
 
 
+def _describe_dump(status: ClusterStatus) -> int | str | None:
+    if status.is_dump_in_progress():
+        return status.dump_number or "yes, without a number until etcd records it"
+    return None if status.is_store_available else "unknown"
+
+
 def format_status(status: ClusterStatus) -> str:
     """Return text with ANSI colours. Every value from the cluster is escaped."""
     lines = [f"{format_value(status.name)}: {typer.style(status.health, fg=_COLORS[status.health], bold=True)}"]
@@ -82,7 +88,7 @@ def format_status(status: ClusterStatus) -> str:
         f"{format_slots(exclusion.slots)} ({exclusion.operator}: {exclusion.reason})" for exclusion in status.exclusions
     )
     fields = {
-        "Dump in progress": status.dump_number,
+        "Dump in progress": _describe_dump(status),
         "Excluded slots": "; ".join(exclusions),
         "Data rate": None if status.bytes_per_s is None else f"{format_bytes(status.bytes_per_s)}/s",
         "Unsaved age (s)": status.max_unsaved_age_s,

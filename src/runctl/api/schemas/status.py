@@ -83,6 +83,14 @@ class ClusterStatus(ResponseModel):
     followers: list[FollowerInfo] = []
     unacknowledged_alarm_count: int
 
+    def is_dump_in_progress(self) -> bool | None:
+        """Return None if that is unknown: without etcd, only another API server may know of an alert."""
+        if self.is_store_available:
+            return bool(self.open_dumps)
+        # A recorded dump stays in `open_dumps` until etcd returns, even after its window.
+        is_open = any(self.present_tick is None or self.present_tick < dump.stop_tick for dump in self.open_dumps)
+        return is_open or None
+
 
 class StatusSample(ResponseModel):
     """`time` and `age_s` are by the detector clock. The headroom is the lowest since the previous sample."""
