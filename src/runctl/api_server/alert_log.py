@@ -5,7 +5,9 @@ import hashlib
 import json
 import logging
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
 
 from starlette.datastructures import QueryParams
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -16,6 +18,7 @@ from runctl.api.schemas.tokens import Principal, Role
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext
 from runctl.api_server.read_queues import ALERT_PATHS
+from runctl.etcd.event_outbox import MAX_QUEUED_EVENT_COUNT
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.alarms import advance_alarm
 from runctl.model.health import Condition, Health
@@ -26,12 +29,38 @@ MAX_REQUEST_ID_LENGTH = 200
 RETRY_INTERVAL_S = 1.0
 
 
-async def log_ignored_alert(context: ApiContext, principal: Principal, request_id: str, message: str) -> None:
-    async def decide_event() -> Decision[ResponseModel]:
-        return Decision(ResponseModel(), message)
+class IgnoredAlertLog:
+    """Records one event for each ignored alert. While etcd is unavailable, the events wait in memory.
 
-    if not await _commit_once(context, principal, "alert_ignored", request_id, decide_event):
-        logger.warning("etcd did not record the event: %s", message)
+    EventOutbox would store one event for each API server that received the alert.
+    """
+
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._unrecorded: deque[tuple[Principal, str, str]] = deque()
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            while self._unrecorded and await self._commit_event(*self._unrecorded[0]):
+                self._unrecorded.popleft()
+
+    async def record_alert(self, principal: Principal, request_id: str, message: str) -> None:
+        # An event has the time of its commit.
+        late_message = f"{message} (received at {datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ})"
+        # Behind a queued event, the sender does not wait for etcd's timeout: its next notice may be a real one.
+        if not self._unrecorded and await self._commit_event(principal, request_id, message):
+            return
+        if len(self._unrecorded) < MAX_QUEUED_EVENT_COUNT:
+            self._unrecorded.append((principal, request_id, late_message))
+        else:
+            logger.warning("dropped %r, because %d events already wait for etcd", message, len(self._unrecorded))
+
+    async def _commit_event(self, principal: Principal, request_id: str, message: str) -> bool:
+        async def decide_event() -> Decision[ResponseModel]:
+            return Decision(ResponseModel(), message)
+
+        return await _commit_once(self._context, principal, "alert_ignored", request_id, decide_event)
 
 
 class RefusalLog:

@@ -25,7 +25,7 @@ from runctl.api.schemas.dumps import (
 from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal
 from runctl.api_server.alert_correction import AlertCorrector
 from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S, Acknowledgement, AlertDispatcher, SourceMutedError
-from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, RefusalLog, log_ignored_alert
+from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, IgnoredAlertLog, RefusalLog
 from runctl.api_server.auth import AlertSource, AnyRole, Expert
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import commit_control_command, fetch_present_tick, get_mirrored_control
@@ -44,7 +44,7 @@ from runctl.runs.notices import decode_notice, parse_notice
 from runctl.runs.tables import build_alert_key
 
 router = APIRouter()
-SERVICES = [WindowDelivery, AlertDispatcher, AlertCorrector, RefusalLog]
+SERVICES = [WindowDelivery, AlertDispatcher, AlertCorrector, RefusalLog, IgnoredAlertLog]
 
 # How long the reply waits for the progress of a dump that had begun before the request.
 _PROGRESS_TIMEOUTS_S = {Disposition.ACCEPTED: 0.1, Disposition.DUPLICATE: 1.0}
@@ -227,5 +227,5 @@ async def _ignore_alert(
     context: ApiContext, principal: Principal, submission: Submission, alert_id: str, cause: Disposition, *warnings: str
 ) -> AlertResult:
     message = "; ".join([f"ignored alert {alert_id}: {cause}", *warnings])
-    await log_ignored_alert(context, principal, submission.request_id, message)
+    await context.get_service(IgnoredAlertLog).record_alert(principal, submission.request_id, message)
     return AlertResult(alert_id=alert_id, disposition=cause, warnings=list(warnings))
