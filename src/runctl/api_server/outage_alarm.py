@@ -1,23 +1,31 @@
 """The alarm for an outage of etcd or of all controllers, which no controller can raise."""
 
 import asyncio
+import logging
 import time
 
+import msgspec
 from msgspec.structs import replace
 
 from runctl.api_server.context import ApiContext
 from runctl.api_server.status_cache import StatusCache
 from runctl.model.alarms import Alarm, advance_alarm
 from runctl.model.health import Condition
+from runctl.node.files import write_file_atomically
 from runctl.node.webhook import post_alarm
 
+logger = logging.getLogger(__name__)
+
 POLL_INTERVAL_S = 2.0
+STATE_FILE_NAME = "outage-alarms.json"
+WRITE_TIMEOUT_S = 1.0
 
 
 class OutageAlarm:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
         self._alarm: Alarm | None = None
+        self._state_path = context.node_context.directory / STATE_FILE_NAME
 
     def update_alarm(self, outage: Condition | None) -> Alarm | None:
         """Return the alarm for `outage`, which keeps its raised_time while the outage lasts."""
@@ -31,20 +39,46 @@ class OutageAlarm:
 
     async def run(self) -> None:
         """Notify the webhook of an outage that two consecutive polls have seen, of its escalation and of its end."""
-        notified: Alarm | None = None
+        # By key: the latest state of each outage, until the webhook has accepted its end.
+        alarms = await asyncio.to_thread(self._load_alarms)
+        delivered: dict[str, tuple[float, int]] = {}
         current: Alarm | None = None
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             snapshot = await self._context.get_service(StatusCache).get_snapshot()
             previous, current = current, self.update_alarm(snapshot.outage)
-            url, cluster_name = self._context.spec.alarm_webhook_url, self._context.spec.name
-            is_same_outage = current and notified and current.raised_time == notified.raised_time
-            if url is None:
+            if (url := self._context.spec.alarm_webhook_url) is None:
                 continue
-            if notified and not is_same_outage:
-                if await post_alarm(url, cluster_name, replace(notified, cleared_time=time.time())):
-                    notified = None
-            elif current and current is previous:
-                is_new = notified is None or notified.change_count < current.change_count
-                if is_new and await post_alarm(url, cluster_name, current):
-                    notified = current
+            old_alarms = dict(alarms)
+            for key, alarm in old_alarms.items():
+                if alarm.cleared_time is None and not (current and current.condition.key == key):
+                    alarms[key] = replace(alarm, cleared_time=time.time(), change_count=alarm.change_count + 1)
+            if current and current is previous:
+                alarms[current.condition.key] = current
+            if alarms != old_alarms:
+                await self._save_alarms(alarms)
+            for key, alarm in list(alarms.items()):
+                version = alarm.raised_time, alarm.change_count
+                if delivered.get(key) != version and await post_alarm(url, self._context.spec.name, alarm):
+                    delivered[key] = version
+                    if alarm.cleared_time is not None:
+                        del alarms[key]
+                        await self._save_alarms(alarms)
+
+    def _load_alarms(self) -> dict[str, Alarm]:
+        """Return the outages whose end this server's previous process did not deliver."""
+        try:
+            return msgspec.json.decode(self._state_path.read_bytes(), type=dict[str, Alarm])
+        except FileNotFoundError:
+            return {}
+        except (OSError, msgspec.DecodeError) as error:
+            logger.warning("cannot read %s, so the end of an earlier outage is not posted: %s", self._state_path, error)
+            return {}
+
+    async def _save_alarms(self, alarms: dict[str, Alarm]) -> None:
+        """A full or hung disk may be the cause of the outage, so it must not prevent the notification."""
+        try:
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                await asyncio.to_thread(write_file_atomically, self._state_path, msgspec.json.encode(alarms))
+        except OSError as error:
+            logger.warning("cannot write %s: %r", self._state_path, error)

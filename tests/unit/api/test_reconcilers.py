@@ -194,6 +194,30 @@ def test_api_notifies_the_webhook_when_no_controller_is_left(api, webhook):
     wait_until(lambda: webhook.accepted[1:] == [("controller_unavailable", "cleared")])
 
 
+def test_outage_that_ends_before_the_webhook_accepts_a_request_is_delivered_later(api, webhook):
+    webhook.status = 503
+    api.stop_controller()
+    wait_until(lambda: webhook.request_count)
+    api.start_controller()
+    wait_until(lambda: api.client.list_alarms() == [])
+    request_count = webhook.request_count
+    wait_until(lambda: webhook.request_count > request_count + 1, 10)
+    webhook.status = 200
+    wait_until(lambda: webhook.accepted == [("controller_unavailable", "cleared")])
+
+
+def test_api_server_that_restarts_in_an_outage_delivers_its_end(api, webhook):
+    api.stop_controller()
+    wait_until(lambda: webhook.accepted == [("controller_unavailable", "raised")])
+    api.stop_server(api.endpoint)
+    endpoint = api.start_server("second")
+    wait_until(lambda: len(webhook.accepted) == 2)
+    api.stop_server(endpoint)
+    api.start_controller()
+    api.start_server("second")
+    wait_until(lambda: webhook.accepted[2:] == [("controller_unavailable", "cleared")])
+
+
 def test_pruner_keeps_the_newest_events_and_command_results(api):
     for index in range(5):
         lock = api.client.acquire_lock(request_id=f"r{index}")
