@@ -52,7 +52,7 @@ def test_verification_is_intact_only_if_everything_was_read(api, page, monkeypat
     panel = page.locator("#verification")
     for fields, expected_badge in [
         ({"released_ticks": to_ticks(5)}, "not all data was verified"),
-        ({"lost_ticks": 1}, "not all data was verified"),
+        ({"lost_ticks": 1}, "data was lost"),
         ({"pending_ticks": 1}, "not all data was verified"),
         ({"is_final": False}, "not all data was verified"),
         ({"ok": False, "violations": ["bad checksum"]}, "verification failed"),
@@ -63,6 +63,18 @@ def test_verification_is_intact_only_if_everything_was_read(api, page, monkeypat
         find_button(panel, "Verify").press("Enter")
         expect(panel.locator(".badge")).to_have_text(expected_badge)
         expect(panel).to_contain_text(report.summary)
+
+
+def test_marking_all_files_names_the_locations_that_it_replaces(api, page):
+    copy = {"location": "tape 17", "operator": "admin", "time": "2030-01-31T08:00:00Z"}
+    file = {"name": "m1.hdf5", "stream": "raw", "slots": "0-5", "copies": [], "offsite_copy": copy}
+    page.route("**/api/v1/files?*", lambda route: route.fulfill(json=[] if "after=" in route.request.url else [file]))
+    api.start_run()
+    page.evaluate("location.hash = '#/runs/1'")
+    for label in ("Mark all copied", "Mark copied"):
+        click_button(page, label)
+        expect(page.get_by_role("dialog")).to_contain_text("This replaces 1 recorded location: “tape 17”.")
+        page.keyboard.press("Escape")
 
 
 def test_restart_of_a_process_that_has_exited_is_refused(api, page):

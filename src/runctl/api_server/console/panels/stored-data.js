@@ -1,7 +1,7 @@
 // The archive files, and the verification of a run or dump.
 
 import { CommandButton } from "../commands/button.js";
-import { buildMarkCopiedCommand } from "../commands/data.js";
+import { buildMarkAllCopiedCommand, buildMarkCopiedCommand } from "../commands/data.js";
 import { Badge, Button, Panel, Placeholder, UserText } from "../components/basic.js";
 import { PagedList } from "../components/lists.js";
 import { renderLink } from "../components/values.js";
@@ -17,6 +17,7 @@ const BADGES_BY_VERDICT = {
   incomplete: { text: "not all data was verified", severity: "warning" },
   failed: { text: "verification failed", severity: "critical" },
 };
+const LOSS_BADGE = { text: "data was lost", severity: "critical" };
 
 function renderFile({ name, sha256, copies }) {
   const renderCopy = ({ server, path }) => html`<p>${server}: <code>${path}</code></p>`;
@@ -36,17 +37,15 @@ const renderOffsiteCopy = ({ offsite_copy: copy }) =>
 const renderActions = (file) => html`
   <div class="row">
     <${DownloadButton} file=${file} />
-    <${CommandButton} command=${buildMarkCopiedCommand("Mark copied", file.name, { names: [file.name] })} />
+    <${CommandButton} command=${buildMarkCopiedCommand(file)} />
   </div>
 `;
 
 /** `filters` has the number of one run or dump, or is empty. */
 const renderMarkAllButtons = (filters = {}) =>
-  Object.entries(filters).map(([noun, number]) => {
-    const selection = { [`${noun}s`]: [Number(number)] };
-    const command = buildMarkCopiedCommand("Mark all copied", `all files of ${noun} ${number}`, selection);
-    return html`<${CommandButton} command=${command} />`;
-  });
+  Object.entries(filters).map(
+    ([noun, number]) => html`<${CommandButton} command=${buildMarkAllCopiedCommand(noun, number)} />`,
+  );
 
 const FILE_COLUMNS = [
   { name: "name", width: 3.4, render: renderFile },
@@ -73,8 +72,11 @@ export const Files = (options) => html`
   />
 `;
 
-const renderReport = ({ verdict, summary, violations }) => html`
-  <div class="row"><${Badge} ...${BADGES_BY_VERDICT[verdict]} /></div>
+const selectBadge = (verdict, lostTicks) =>
+  verdict === "incomplete" && Number(lostTicks) > 0 ? LOSS_BADGE : BADGES_BY_VERDICT[verdict];
+
+const renderReport = ({ verdict, summary, violations, lost_ticks: lostTicks }) => html`
+  <div class="row"><${Badge} ...${selectBadge(verdict, lostTicks)} /></div>
   <p>${summary}</p>
   ${violations.map((violation) => html`<p class="error">${violation}</p>`)}
 `;
