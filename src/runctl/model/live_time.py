@@ -56,7 +56,7 @@ class LiveSegment(Struct, frozen=True, array_like=True):
     end_tick: Tick
     # One state for the whole range, unless segments were merged to bound the size of a record.
     tick_counts: dict[LiveState, int]
-    # The subject of the finding with which it began.
+    # What was at fault at any time in the range.
     subject: str = ""
 
 

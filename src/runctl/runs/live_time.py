@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from runctl.model.live_time import Finding, LiveSegment, LiveState, ReadinessSummary, build_segment
 from runctl.model.ticks import MAX_TICK, Tick, resolve_overlaps, to_ticks
+from runctl.runs.live_time_subjects import merge_subjects
 
 SUMMARY_INTERVAL_S = 0.5
 # A summary describes the present, so it says nothing about a longer interval than this since the previous one.
@@ -48,10 +49,16 @@ class LiveTimeTracker:
         ranges = [(max(finding.start_tick, start_tick), min(finding.end_tick, end_tick)) for finding in findings]
         self._decided_tick = max(start_tick, end_tick)
         self._findings = [finding for finding in self._findings if finding.end_tick > self._decided_tick]
-        return [
-            build_segment(findings[index].state, part_start_tick, part_end_tick, findings[index].subject)
-            for part_start_tick, part_end_tick, index in resolve_overlaps(ranges)
-        ]
+        segments = []
+        for part_start_tick, part_end_tick, index in resolve_overlaps(ranges):
+            state = findings[index].state
+            subject = merge_subjects(
+                finding.subject
+                for finding in findings
+                if finding.state is state and finding.start_tick < part_end_tick and part_start_tick < finding.end_tick
+            )
+            segments.append(build_segment(state, part_start_tick, part_end_tick, subject))
+        return segments
 
 
 def mark_unknown(summary: ReadinessSummary) -> ReadinessSummary:

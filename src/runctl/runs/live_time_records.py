@@ -12,6 +12,7 @@ from typing import NamedTuple
 from runctl.etcd.keys import HISTORY_PREFIX, Table
 from runctl.model.live_time import DEAD_TIME_CAUSES, LiveSegment, LiveState, build_segment
 from runctl.model.ticks import Tick, floor_to_grid, to_seconds, to_ticks
+from runctl.runs.live_time_subjects import merge_subjects
 
 DAY_TICKS = to_ticks(86_400)
 MAX_SEGMENT_COUNT = 100
@@ -87,7 +88,7 @@ def _merge_segments(first: LiveSegment, second: LiveSegment) -> LiveSegment:
     tick_counts = dict(first.tick_counts)
     for state, count in second.tick_counts.items():
         tick_counts[state] = tick_counts.get(state, 0) + count
-    return LiveSegment(first.start_tick, second.end_tick, tick_counts, first.subject or second.subject)
+    return LiveSegment(first.start_tick, second.end_tick, tick_counts, merge_subjects([first.subject, second.subject]))
 
 
 def fill_period(segments: Iterable[LiveSegment], start_tick: Tick, end_tick: Tick) -> list[LiveSegment]:

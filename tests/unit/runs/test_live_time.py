@@ -102,3 +102,12 @@ def test_a_trigger_that_fails_every_few_seconds_does_not_blur_a_long_outage():
     assert (len(record), record[0]) == (MAX_SEGMENT_COUNT, outage)
     dead_s = compute_live_time(fill_period(record, to_ticks(1000), to_ticks(2000))).dead_s
     assert abs(dead_s[LiveState.FOLLOWER_ABSENT] - 500) <= 2
+
+
+def test_dead_interval_names_everything_that_was_at_fault_during_it():
+    tracker, record = LiveTimeTracker(to_ticks(100)), []
+    for time_s, subjects in enumerate([["slots 0-8"], ["slots 0-11", "slots 20"], ["storage"], ["slots 3"]], 101):
+        findings = [Finding(LiveState.SLOTS_UNAVAILABLE, subject) for subject in subjects]
+        tick = to_ticks(time_s)
+        record = extend_record(record, tracker.add_summaries(tick, [ReadinessSummary(tick, findings)]))
+    assert [interval.subject for interval in compute_live_time(record).dead_intervals] == ["slots 0-11,20; storage"]

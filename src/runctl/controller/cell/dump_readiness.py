@@ -12,16 +12,14 @@ from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.requests import RequestIndex
 from runctl.controller.servers.membership import Membership
 from runctl.frontend.clock import get_monotonic_time
-from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.live_time import Finding, LiveState, ReadinessSummary
 from runctl.model.outcomes import OutcomeTracker, derive_stall_timeout
-from runctl.model.ticks import MAX_TICK, Tick, merge_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, merge_ranges, to_ticks
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.storage import Priority
+from runctl.runs.live_time_subjects import format_slot_subject
 
-# A longer list of slots is stored as their count.
-MAX_SLOT_LIST_LENGTH = 40
 # In the state RECOVERING a standby saves, and in STORAGE_FULL the disks still have their dump reserve.
 FAILED_STATES = (
     CaptureState.UNOWNED,
@@ -72,9 +70,9 @@ class DumpReadiness:
 
     def _list_loss_findings(self, slots: set[SlotId]) -> Iterator[Finding]:
         losses = {slot: ranges for slot, ranges in self._outcomes.get_recent_losses().items() if slot in slots}
-        subject = _format_subject(set(losses))
         for start_tick, end_tick in merge_ranges(tick_range for ranges in losses.values() for tick_range in ranges):
-            yield Finding(LiveState.SLOTS_UNAVAILABLE, subject, start_tick, end_tick)
+            lost_slots = {slot for slot, ranges in losses.items() if clip_ranges(ranges, start_tick, end_tick)}
+            yield Finding(LiveState.SLOTS_UNAVAILABLE, format_slot_subject(lost_slots), start_tick, end_tick)
 
     def _list_storage_findings(self) -> Iterator[Finding]:
         """Between runs no writer appends, so none notices that the disks would refuse a dump."""
@@ -89,9 +87,4 @@ class DumpReadiness:
 
 
 def _build_finding(state: LiveState, slots: set[SlotId], start_tick: Tick = MAX_TICK) -> Finding:
-    return Finding(state, _format_subject(slots), start_tick)
-
-
-def _format_subject(slots: set[SlotId]) -> str:
-    ranges = format_slots(slots)
-    return f"slots {ranges}" if len(ranges) <= MAX_SLOT_LIST_LENGTH else f"{len(slots)} slots"
+    return Finding(state, format_slot_subject(slots), start_tick)
