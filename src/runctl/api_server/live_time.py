@@ -34,4 +34,8 @@ async def read_recent_segments(context: ApiContext, present_tick: Tick) -> list[
 def find_pending_tick(context: ApiContext, segments: list[LiveSegment], present_tick: Tick) -> Tick:
     """Return the tick from which the state is still being decided. If the records have stopped, it is unknown."""
     oldest_tick = present_tick - to_ticks(derive_lag_limit_s(context.spec) + COMMIT_TIMEOUT_S)
-    return segments[-1].end_tick if segments and segments[-1].end_tick >= oldest_tick else present_tick
+    # A clock that was ahead has left segments in the future, with an unknown one before them.
+    end_ticks = (
+        segment.end_tick for segment in segments if segment.start_tick < present_tick and not segment.is_unknown
+    )
+    return max((end_tick for end_tick in end_ticks if end_tick >= oldest_tick), default=present_tick)

@@ -59,6 +59,10 @@ class LiveSegment(Struct, frozen=True, array_like=True):
     # What was at fault at any time in the range.
     subject: str = ""
 
+    @property
+    def is_unknown(self) -> bool:
+        return self.tick_counts.keys() == {LiveState.UNKNOWN}
+
 
 def build_segment(state: LiveState, start_tick: Tick, end_tick: Tick, subject: str = "") -> LiveSegment:
     return LiveSegment(start_tick, end_tick, {state: end_tick - start_tick}, subject)

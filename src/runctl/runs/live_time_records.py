@@ -6,12 +6,13 @@ trigger that fails every few seconds costs the exact times of its failures, but 
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
+from itertools import groupby, pairwise
+from operator import itemgetter
 from typing import NamedTuple
 
 from runctl.etcd.keys import HISTORY_PREFIX, Table
 from runctl.model.live_time import DEAD_TIME_CAUSES, LiveSegment, LiveState, build_segment
-from runctl.model.ticks import Tick, floor_to_grid, to_seconds, to_ticks
+from runctl.model.ticks import Tick, floor_to_grid, resolve_overlaps, to_seconds, to_ticks
 from runctl.runs.live_time_subjects import merge_subjects
 
 DAY_TICKS = to_ticks(86_400)
@@ -74,8 +75,17 @@ def join_segments(segments: Iterable[LiveSegment]) -> list[LiveSegment]:
 
 
 def extend_record(record: Sequence[LiveSegment], segments: Iterable[LiveSegment]) -> list[LiveSegment]:
-    """Return `record` with `segments` appended. Repeating a call adds nothing, so a commit can be repeated."""
-    extended = join_segments([*record, *segments])
+    """Return `record` with `segments` added. Repeating a call adds nothing, so a commit can be repeated.
+
+    They also replace unknown ticks inside `record`, which ends in the future if the clock has been ahead.
+    """
+    candidates = sorted([*record, *segments], key=lambda segment: segment.is_unknown)
+    parts = resolve_overlaps([(segment.start_tick, segment.end_tick) for segment in candidates])
+    selected = []
+    for index, group in groupby(parts, key=itemgetter(2)):
+        ranges = list(group)
+        selected += clip_segments([candidates[index]], ranges[0][0], ranges[-1][1])
+    extended = join_segments(selected)
     while len(extended) > MAX_SEGMENT_COUNT:
         # The last segment is never merged, because it gives the latest state.
         spans = [second.end_tick - first.start_tick for first, second in pairwise(extended[:-1])]

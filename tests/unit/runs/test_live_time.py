@@ -111,3 +111,11 @@ def test_dead_interval_names_everything_that_was_at_fault_during_it():
         tick = to_ticks(time_s)
         record = extend_record(record, tracker.add_summaries(tick, [ReadinessSummary(tick, findings)]))
     assert [interval.subject for interval in compute_live_time(record).dead_intervals] == ["slots 0-11,20; storage"]
+
+
+def test_ticks_are_recorded_after_a_clock_that_was_ahead_is_corrected():
+    record = []
+    for start_s, end_s in ((0, 100), (3700, 3715), (150, 160), (160, 170)):
+        record = extend_record(record, [build_segment(LiveState.LIVE, to_ticks(start_s), to_ticks(end_s))])
+    live_time = compute_live_time(fill_period(record, 0, to_ticks(170)))
+    assert (live_time.live_s, live_time.dead_s) == (120, {"unknown": 50})

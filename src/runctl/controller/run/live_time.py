@@ -8,7 +8,7 @@ from functools import partial
 from runctl.controller.run.periodic_records import RecordUpdate
 from runctl.controller.servers.membership import Membership
 from runctl.frontend.clock import DetectorClock
-from runctl.model.live_time import LiveSegment, LiveState, ReadinessSummary
+from runctl.model.live_time import LiveSegment, ReadinessSummary
 from runctl.model.ticks import MAX_TICK, Tick
 from runctl.runs.live_time import SUMMARY_INTERVAL_S, LiveTimeTracker, mark_unknown
 from runctl.runs.live_time_records import DAY_TICKS, LIVE_TIME, clip_segments, extend_record, get_day_start
@@ -33,9 +33,7 @@ class LiveTimeRecorder:
                 segments = tracker.add_summaries(present_tick, self._collect_summaries(present_tick))
                 # Unknown time needs no record. After a step of the clock, it could span thousands of days.
                 self._uncommitted = [
-                    segment
-                    for segment in extend_record(self._uncommitted, segments)
-                    if segment.tick_counts.keys() != {LiveState.UNKNOWN}
+                    segment for segment in extend_record(self._uncommitted, segments) if not segment.is_unknown
                 ]
             await asyncio.sleep(SUMMARY_INTERVAL_S)
 
