@@ -20,6 +20,7 @@ from runctl.controller.cell.slots.requests import RequestIndex
 from runctl.controller.servers.membership import Membership
 from runctl.model.identifiers import SlotId
 from runctl.model.leases import SlotRecord
+from runctl.model.ticks import MAX_TICK
 
 # Two measurements of one unsaved age agree if they differ by at most this much.
 AGE_TOLERANCE_S = 1.0
@@ -96,6 +97,9 @@ class LagEstimator:
     def estimate_lag(self, slots: Collection[SlotId]) -> Lag:
         """Return the worst unsaved age and ring headroom of `slots`. While a report is overdue, both get worse."""
         progress, now = self._progress, self._membership.clock.time
+        # An excluded slot may have no writer, and its last report would then lose headroom without end.
+        if self._requests.schedule.exclusions:
+            slots = self._omit_excluded_slots(slots)
         reports = list(filter(None, map(progress.reports.get, slots)))
         ages_s = [report.unsaved_age_s for report in reports]
         headrooms_s = [report.ring_headroom_s for report in reports]
@@ -108,3 +112,11 @@ class LagEstimator:
                 ages_s.append(report.unsaved_age_s + report_age_s)
                 headrooms_s.append(max(0.0, report.ring_headroom_s - report_age_s))
         return Lag(max(ages_s, default=0.0), min(headrooms_s, default=self._membership.spec.ring_depth_s))
+
+    def _omit_excluded_slots(self, slots: Collection[SlotId]) -> set[SlotId]:
+        schedule, included_slots = self._requests.schedule, set(slots)
+        has_dump = any(window.is_dump for window in schedule.windows)
+        for exclusion in schedule.exclusions:
+            if exclusion.stop_tick == MAX_TICK and (exclusion.applies_to_dumps or not has_dump):
+                included_slots = included_slots - exclusion.slots
+        return included_slots
