@@ -1,6 +1,6 @@
 """The tables of shift work: command results, tokens, control locks, the logbook, alarms and configuration files."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
@@ -49,11 +49,19 @@ class RunTagRecord(Struct, frozen=True):
     operator: str
 
 
+class SlotCountChange(NamedTuple):
+    tick: Tick
+    # The number of slots of each module until `tick`.
+    previous_counts: dict[str, int]
+
+
 class ConfigRecord(Struct, frozen=True, kw_only=True):
     generation: int
     time: float
     operator: str
     changes: list[str]
+    # Set if this generation changed the number of slots of any module.
+    slot_count_change: SlotCountChange | None = None
 
 
 class SampleRecord(Struct, frozen=True):

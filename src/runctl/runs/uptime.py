@@ -1,17 +1,19 @@
-"""Uptime: a slot is live while a run saves its reduced stream."""
+"""Uptime: a slot is live while a run saves its reduced stream. It counts only while it is in the configuration."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 
+from runctl.etcd.shift_tables import SlotCountChange
 from runctl.model.control import RunRecord
-from runctl.model.gaps import Gap, clip_gaps
+from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges
 from runctl.model.identifiers import Stream
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, TickRange, clip_ranges, count_ticks, merge_ranges, subtract_ranges, to_seconds
 from runctl.runs.accounting import CaptureSnapshot
 from runctl.runs.coverage import compute_coverage, get_group_slots, group_equivalent_slots
+from runctl.runs.exclusions import NOT_IN_CONFIGURATION
 
 UPTIME_GOAL = 0.99
 BETWEEN_RUNS = "between_runs"
@@ -32,15 +34,21 @@ class Uptime(Struct, kw_only=True):
 class _Tally:
     def __init__(self) -> None:
         self.slot_tick_count = 0
+        self.configured_ranges: list[TickRange] = []
         self.run_ranges: list[TickRange] = []
         self.down_ranges: list[TickRange] = []
         self.down_tick_counts: Counter[str] = Counter()
+
+    def add_slot_time(self, ranges: list[TickRange], slot_count: int) -> None:
+        self.configured_ranges += ranges
+        self.slot_tick_count += count_ticks(ranges) * slot_count
 
     def add_downtime(self, cause: str, ranges: list[TickRange], slot_count: int) -> None:
         self.down_ranges += ranges
         self.down_tick_counts[cause] += count_ticks(ranges) * slot_count
 
-    def build_uptime(self, module: str | None, tick_count: int) -> Uptime:
+    def build_uptime(self, module: str | None) -> Uptime:
+        tick_count = count_ticks(merge_ranges(self.configured_ranges))
         live_tick_count = self.slot_tick_count - self.down_tick_counts.total()
         all_live_tick_count = tick_count - count_ticks(merge_ranges(self.down_ranges))
         live_fraction = live_tick_count / max(1, self.slot_tick_count)
@@ -55,15 +63,38 @@ class _Tally:
         )
 
 
-def compute_uptime(
-    runs: Iterable[RunRecord], snapshot: CaptureSnapshot, spec: ClusterSpec, start_tick: Tick, end_tick: Tick
-) -> tuple[Uptime, list[Uptime]]:
-    """Return the uptime in [start_tick, end_tick) of the whole detector, and of each module of `spec`."""
-    tallies: dict[str, _Tally] = defaultdict(_Tally)
+def count_module_slots(spec: ClusterSpec) -> dict[str, int]:
+    return dict(Counter(slot.module for slot in spec.slots))
 
-    def add_gaps(module: str, gaps: Iterable[Gap], slot_count: int) -> None:
+
+def _iterate_slot_counts(
+    spec: ClusterSpec, changes: Sequence[SlotCountChange], start_tick: Tick, end_tick: Tick
+) -> Iterator[tuple[TickRange, Mapping[str, int]]]:
+    """Yield ranges that tile [start_tick, end_tick), each with the number of slots that the modules had in it."""
+    for change_tick, slot_counts in (*changes, (end_tick, count_module_slots(spec))):
+        if start_tick < (stop_tick := min(change_tick, end_tick)):
+            yield (start_tick, stop_tick), slot_counts
+            start_tick = stop_tick
+
+
+def compute_uptime(
+    runs: Iterable[RunRecord],
+    snapshot: CaptureSnapshot,
+    spec: ClusterSpec,
+    start_tick: Tick,
+    end_tick: Tick,
+    changes: Sequence[SlotCountChange] = (),
+) -> tuple[Uptime, list[Uptime]]:
+    """Return the uptime in [start_tick, end_tick) of the whole detector, and of each module that existed then.
+
+    `changes` are those that led to `spec`, oldest first.
+    """
+    tallies: dict[str, _Tally] = defaultdict(_Tally, {module: _Tally() for module in count_module_slots(spec)})
+
+    def add_gaps(module: str, gaps: Iterable[Gap], slot_count: int, absent_ranges: Sequence[TickRange] = ()) -> None:
         for gap in clip_gaps(gaps, start_tick, end_tick):
-            tallies[module].add_downtime(gap.reason.value, [(gap.start_tick, gap.end_tick)], slot_count)
+            ranges = subtract_ranges(list_gap_ranges([gap]), absent_ranges)
+            tallies[module].add_downtime(gap.reason.value, ranges, slot_count)
 
     for run in runs:
         if not (run_ranges := clip_ranges([(run.start_tick, run.stop_tick)], start_tick, end_tick)):
@@ -72,21 +103,25 @@ def compute_uptime(
         for group in run.slot_groups:
             group_slots = get_group_slots(group)
             tallies[group.module].run_ranges += run_ranges
-            tallies[group.module].slot_tick_count += count_ticks(run_ranges) * len(group_slots)
             stream = Stream.REDUCED if Stream.REDUCED in group.streams else Stream.RAW
             add_gaps(group.module, (row.gap for row in missing if row.slot in group_slots and row.stream is stream), 1)
-        for group, slots in group_equivalent_slots(run) if run.pauses or run.exclusions else ():
-            coverage, *_ = compute_coverage(run, slots[0]).values()
-            add_gaps(group.module, coverage.intended_gaps, len(slots))
+        absences = [entry for entry in run.exclusions if not entry.operator and entry.reason == NOT_IN_CONFIGURATION]
+        for group, slots in group_equivalent_slots(run):
+            absent_ranges = [(entry.start_tick, entry.stop_tick) for entry in absences if slots[0] in entry.slots]
+            tallies[group.module].add_slot_time(subtract_ranges(run_ranges, absent_ranges), len(slots))
+            if run.pauses or run.exclusions:
+                coverage, *_ = compute_coverage(run, slots[0]).values()
+                add_gaps(group.module, coverage.intended_gaps, len(slots), absent_ranges)
+    for period, slot_counts in _iterate_slot_counts(spec, changes, start_tick, end_tick):
+        for module, slot_count in slot_counts.items():
+            idle_ranges = subtract_ranges([period], tallies[module].run_ranges)
+            tallies[module].add_slot_time(idle_ranges, slot_count)
+            tallies[module].add_downtime(BETWEEN_RUNS, idle_ranges, slot_count)
     detector = _Tally()
-    modules = []
-    for module, slot_count in Counter(slot.module for slot in spec.slots).items():
-        tally = tallies[module]
-        idle_ranges = subtract_ranges([(start_tick, end_tick)], tally.run_ranges)
-        tally.add_downtime(BETWEEN_RUNS, idle_ranges, slot_count)
-        tally.slot_tick_count += count_ticks(idle_ranges) * slot_count
-        modules.append(tally.build_uptime(module, end_tick - start_tick))
+    for tally in tallies.values():
         detector.slot_tick_count += tally.slot_tick_count
+        detector.configured_ranges += tally.configured_ranges
         detector.down_ranges += tally.down_ranges
         detector.down_tick_counts += tally.down_tick_counts
-    return detector.build_uptime(None, end_tick - start_tick), modules
+    modules = [module for module, tally in tallies.items() if tally.configured_ranges or start_tick == end_tick]
+    return detector.build_uptime(None), [tallies[module].build_uptime(module) for module in modules]

@@ -30,7 +30,7 @@ from runctl.config.changes import (
 )
 from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
 from runctl.etcd.members import explain_unsafe_member_change
-from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord
+from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord, SlotCountChange
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.cells import assign_cells
 from runctl.model.control import ControlRecord
@@ -43,6 +43,7 @@ from runctl.protocol.maintenance import DrainState, GetDrainStatus
 from runctl.protocol.queries import GetSlots
 from runctl.runs.change import ControlChange
 from runctl.runs.spec_change import SavedTicks, apply_spec_change
+from runctl.runs.uptime import count_module_slots
 from runctl.transport.errors import UnreachableError
 
 router = APIRouter()
@@ -171,6 +172,9 @@ async def _plan_apply(
         compares.update(transaction.compares)
         puts.update(transaction.puts)
     record = ConfigRecord(generation=generation, time=time.time(), operator=principal.name, changes=changes)
+    if old_spec and (old_counts := count_module_slots(old_spec)) != count_module_slots(spec):
+        tick = context.clock.get_present_tick() or spec.convert_time_to_tick(context.node_context.read_wall_clock())
+        record = replace(record, slot_count_change=SlotCountChange(tick, old_counts))
     puts |= {SPEC.build_key(): SPEC.encode(spec), CONFIGS.build_key(generation): CONFIGS.encode(record)}
     if sum(map(len, puts.values())) > MAX_TRANSACTION_BYTES // 2:
         raise TooLargeError(f"the resolved configuration exceeds {format_bytes(MAX_TRANSACTION_BYTES // 2)}")
