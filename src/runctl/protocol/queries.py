@@ -22,11 +22,13 @@ class HealthReport(Message, kw_only=True):
     observed_generation: int
     present_tick: Tick | None
     conditions: list[Condition]
-    bytes_per_s: float
+    # None while the rate of an included slot is unknown.
+    bytes_per_s: float | None
     # Both are None while the lag of any slot is unknown.
     max_unsaved_age_s: float | None
     min_ring_headroom_s: float | None
-    stale_write_count: int
+    # None while any cell has no current summary.
+    stale_write_count: int | None
     followers: list[FollowerStatus] = []
     # For each cell, the server of its active controller, or None if the cell has no current summary.
     cell_controllers: list[str | None] = []
@@ -86,7 +88,8 @@ class ServerStatus(Struct, kw_only=True):
     roles: list[str]
     state: ServerState
     slot_capacity: int
-    slot_count: int
+    # None while the server's cell has no current summary.
+    slot_count: int | None
     is_rebalance_target: bool = False
 
 

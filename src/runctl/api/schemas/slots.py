@@ -18,7 +18,8 @@ class ServerInfo(ResponseModel):
     roles: list[str]
     state: str
     slot_capacity: int
-    slot_count: int
+    # Null while the server's cell has no active controller.
+    slot_count: int | None
     # It is ready and has no slot, although it is cabled to one whose server has several.
     is_rebalance_target: bool = False
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from runctl.controller.run.capture_totals import compute_capture_rate
 from runctl.controller.run.cells import CellMonitor
 from runctl.controller.schedule_lag import ScheduleLagMonitor
 from runctl.controller.servers.membership import Membership
@@ -33,21 +34,23 @@ class HealthQueries:
     async def _get_health(self, _connection: Connection, request: GetHealth) -> HealthReport:
         self._schedule_lag.observe_version(request.schedule_version)
         await self._cells.wait_for_summaries()
-        spec, summaries = self._membership.spec, self._cells.list_current_summaries().values()
+        summaries_by_cell = self._cells.list_current_summaries()
+        spec, summaries = self._membership.spec, summaries_by_cell.values()
         ages_s = [summary.max_unsaved_age_s for summary in summaries if summary.max_unsaved_age_s is not None]
         headrooms_s = [summary.min_ring_headroom_s for summary in summaries if summary.min_ring_headroom_s is not None]
         is_lag_known = len(ages_s) == len(spec.cells)
         storage_reports = [member.storage_report for member in self._membership.list_members(NodeKind.STORAGE)]
+        stale_write_count = sum(report.stale_write_count for report in storage_reports if report)
         return HealthReport(
             controller_server=self._node.server.name,
             term=self._store.term,
             observed_generation=spec.generation,
             present_tick=self._clock.get_present_tick(),
             conditions=self._list_conditions(),
-            bytes_per_s=self._cells.sum_capture_rates(),
+            bytes_per_s=compute_capture_rate(spec, self._store.control.exclusions, summaries_by_cell),
             max_unsaved_age_s=max(ages_s) if is_lag_known else None,
             min_ring_headroom_s=min(headrooms_s) if is_lag_known else None,
-            stale_write_count=sum(report.stale_write_count for report in storage_reports if report),
+            stale_write_count=stale_write_count if len(summaries) == len(spec.cells) else None,
             followers=self._follower_statuses,
             cell_controllers=[self._cells.find_active_server(cell) for cell in spec.cell_ids],
         )
@@ -69,8 +72,9 @@ class ServerQueries:
         servers = [self._describe_server(server, server.name in live_servers) for server in spec.servers]
         summaries = self._cells.list_current_summaries()
         for server in servers:
-            server.slot_count += sum(summary.borrowed_slot_counts.get(server.name, 0) for summary in summaries.values())
-        busy_servers = {server.name for server in servers if server.slot_count > 1}
+            if server.slot_count is not None:
+                server.slot_count += sum(cell.borrowed_slot_counts.get(server.name, 0) for cell in summaries.values())
+        busy_servers = {server.name for server in servers if (server.slot_count or 0) > 1}
         # A server can take slots from another of its cell if some front-end is cabled to both.
         cablings = set(spec.cabled_servers.values())
         if len(spec.cabled_servers) < len(spec.slots):
@@ -81,7 +85,7 @@ class ServerQueries:
             if any(summary.borrowed_slot_counts.values()):
                 targets.update(spec.cells[cell].servers)
         for server in servers:
-            is_idle = server.state is ServerState.READY and server.slot_capacity > 0 and not server.slot_count
+            is_idle = server.state is ServerState.READY and server.slot_capacity > 0 and server.slot_count == 0
             server.is_rebalance_target = is_idle and server.name in targets
         return ServerStatusList(servers)
 
@@ -113,5 +117,5 @@ class ServerQueries:
             roles=list(server.roles),
             state=state,
             slot_capacity=server.slot_capacity,
-            slot_count=slot_count,
+            slot_count=slot_count if len(readout_states) == len(readouts) else None,
         )

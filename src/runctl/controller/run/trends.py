@@ -4,6 +4,7 @@ import asyncio
 import math
 from dataclasses import dataclass
 
+from runctl.controller.run.capture_totals import compute_capture_rate
 from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
@@ -38,9 +39,12 @@ class TrendRecorder:
             self._min_headroom_s = min(self._min_headroom_s, summary.lowest_headroom_s)
 
     def _store_sample(self) -> None:
-        """While nothing can be stored, the minimum carries over to the next sample."""
+        """While nothing can be stored or the rate is unknown, the minimum carries over to the next sample."""
         if self._store.is_reachable and self._min_headroom_s < math.inf and (tick := self._clock.get_present_tick()):
-            bytes_per_s = self._cells.sum_capture_rates()
+            summaries = self._cells.list_current_summaries()
+            bytes_per_s = compute_capture_rate(self._membership.spec, self._store.control.exclusions, summaries)
+            if bytes_per_s is None:
+                return
             sample = SampleRecord(
                 to_seconds(tick) - self._membership.spec.utc_offset_s, bytes_per_s, self._min_headroom_s
             )

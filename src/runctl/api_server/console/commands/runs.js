@@ -98,6 +98,7 @@ function buildStartMessage(body, requestId) {
 export const buildStartCommand = (name) => ({
   label: "Start run",
   needsController: true,
+  newRunPartition: name,
   title: `Start a run in partition ${name}`,
   ...buildRunForm(name, { isQueued: false }),
 });
@@ -129,6 +130,7 @@ export function buildNextCommand({ name, queue, queue_digest: queueDigest }, run
   return {
     label: "Next run",
     needsController: true,
+    newRunPartition: name,
     title: `End ${run.run_type} run ${run.number} of partition ${name}`,
     description: `With no gap, this starts ${nextRun}. There is a gap if required processes must configure for it.`,
     path: "/runs/next",

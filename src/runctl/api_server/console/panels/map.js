@@ -25,8 +25,9 @@ const excludedSlotsText = computed(() => JSON.stringify(status.value?.excluded ?
 export const excludedSlots = computed(() => new Set(JSON.parse(excludedSlotsText.value)));
 
 const getServerSeverity = (server) => SERVER_SEVERITIES[server.state] ?? "warning";
+const formatSlotCount = (count) => (count === null ? "slot count unknown" : formatCount(count, "slot"));
 const describeServer = ({ name, state, slot_count: slotCount, roles }) =>
-  [`${name}: ${state}`, formatCount(slotCount, "slot"), ...roles].join(", ");
+  [`${name}: ${state}`, formatSlotCount(slotCount), ...roles].join(", ");
 
 function classifySlot(slot) {
   if (excludedSlots.value.has(slot.slot)) return "excluded";
@@ -78,11 +79,13 @@ function renderServerRow(server, slots) {
 function renderRack([name, servers], renderServers) {
   const upCount = servers.filter((server) => !["down", "off", "unknown"].includes(server.state)).length;
   const hasFailed = !upCount && servers.some((server) => server.state === "down");
+  const unknownCount = servers.filter((server) => server.state === "unknown").length;
+  const counts = unknownCount ? `${unknownCount} unknown` : `${upCount}/${servers.length} up`;
   return html`
     <div key=${name} class=${hasFailed ? "rack critical" : "rack"} data-rack=${name}>
       <h4>
         <a href=${buildPageAddress("servers", { search: `rack:${name}` })}>${name}</a>
-        <span>${hasFailed ? "DOWN" : `${upCount}/${servers.length} up`}</span>
+        <span>${hasFailed ? "DOWN" : counts}</span>
       </h4>
       ${renderServers(servers)}
     </div>
@@ -94,7 +97,8 @@ function renderSite([name, servers], renderServers) {
   const [slotCount, capacity] = ["slot_count", "slot_capacity"].map((field) =>
     sumValues(servers.map((row) => row[field])),
   );
-  const usage = capacity ? ` · ${formatCount(slotCount, "slot")}, with capacity for ${capacity}` : "";
+  const isKnown = servers.every((server) => server.slot_count !== null);
+  const usage = capacity ? ` · ${formatSlotCount(isKnown ? slotCount : null)}, with capacity for ${capacity}` : "";
   return html`
     <h3 class="muted">${name} · ${formatCount(servers.length, "server")}${usage}</h3>
     <div class=${capacity ? "racks" : "racks without-slots"}>
