@@ -76,11 +76,16 @@ class StatusCache:
                 self._health_fetch.request_fetch()
 
     async def _refresh_sources(self) -> None:
+        max_age_s = derive_timing(self._context.spec).progress_interval_s
         if self._is_store_available:
-            await asyncio.shield(self._control_fetch.request_fetch())
+            control_fetch = asyncio.shield(self._control_fetch.request_fetch())
+            await asyncio.wait([control_fetch], timeout=max_age_s)
+            if not control_fetch.done():
+                # If both sources have failed, one timeout after the other would outlast the console's request.
+                self._health_fetch.join_fetch()
+            await control_fetch
         if self._is_controller_available:
             age_s = asyncio.get_running_loop().time() - self._health_time
-            max_age_s = derive_timing(self._context.spec).progress_interval_s
             if self._health_inputs != self._get_health_inputs():
                 await asyncio.shield(self._health_fetch.request_fetch())
             elif age_s > max_age_s:

@@ -5,6 +5,8 @@ const DEFAULT_TIMEOUT_MS = 15_000;
 export const LONG_OPERATION_TIMEOUT_MS = 86_400_000;
 // Longer than an election, for which a status request may wait.
 const PROBE_TIMEOUT_MS = 2500;
+// How long a probe that has a partial reply waits for a complete one.
+const COMPLETE_REPLY_TIMEOUT_MS = 1000;
 // A browser opens six connections to a server. The rest stay free for the status, the alarms and commands.
 const MAX_CONCURRENT_READS = 3;
 const PARTIAL_HEADER = "Runctl-Partial";
@@ -162,11 +164,22 @@ class ApiClient {
         throw isUnknown ? new ApiError("outcome_unknown", rejection.message) : rejection;
       }
       if (!accepted || !reply.isPartial) accepted = reply;
-      if (!reply.isPartial) break;
+      if (reply.isPartial && options.isProbe) accepted = await this.#preferCompleteReply(path, options, reply);
+      if (!reply.isPartial || options.isProbe) break;
     }
     if (!accepted) throw buildFailure(replies, Boolean(options.body));
     if (options.isProbe) this.activeOrigin = accepted.origin;
     return accepted.body;
+  }
+
+  /** In an outage, each server first waits for its own timeout. Asked in turn, they would make the page stale. */
+  #preferCompleteReply(path, options, partialReply) {
+    const others = this.endpoints.filter(({ origin }) => origin !== partialReply.origin);
+    const requests = others.map((endpoint) => endpoint.sendRequest(path, this.token, options));
+    return new Promise((resolve) => {
+      for (const request of requests) request.then((reply) => reply?.status === 200 && !reply.isPartial && resolve(reply));
+      Promise.race([Promise.all(requests), sleep(COMPLETE_REPLY_TIMEOUT_MS)]).then(() => resolve(partialReply));
+    });
   }
 
   #buildRejection({ status, body }) {

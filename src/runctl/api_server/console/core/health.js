@@ -4,6 +4,9 @@ import { findRecord, getRecentDumps, getServers, settings, status } from "./clus
 import { formatCount, formatDumpName, formatSlotTime, formatSlots, formatTime } from "./format.js";
 import { computed } from "./view.js";
 
+// These degrade health because evidence is missing, and say nothing about whether slots are being saved.
+const UNCONFIRMED_KEYS = ["cell_unavailable", "controller_isolated", "controller_slow"];
+
 /** Health recovers when a fault ends, so losses of the current runs and dumps are reported separately. */
 function listLosses({ partitions, open_dumps: openDumps }) {
   const runs = partitions.map((partition) => findRecord("/runs", partition.run_number)).filter(Boolean);
@@ -60,12 +63,15 @@ export const describeExclusions = ({ excluded }) => `${excluded.length} of ${set
 
 function selectHeadline(report, hasLoss) {
   const isCapturing = report.open_dumps.length > 0 || report.partitions.some(({ state }) => state === "running");
-  if (report.active_controller === null) return ["critical", "?", "Capture is not confirmed"];
+  const faults = report.conditions.filter(({ health }) => health === "degraded");
+  const isUnconfirmed = faults.length > 0 && faults.every(({ key }) => UNCONFIRMED_KEYS.includes(key));
+  if (report.active_controller === null || isUnconfirmed) return ["critical", "?", "Capture is not confirmed"];
   if (report.health === "degraded") return ["critical", "✕", "Capture is degraded"];
   if (report.health === "at_risk") {
     return ["warning", "!", isCapturing ? "Recording, but at risk" : "At risk, not recording"];
   }
   if (report.excluded.length && isCapturing) return ["warning", "!", describeExclusions(report)];
+  if (status.isDelayed) return ["unknown", "?", "Waiting for the status"];
   if (hasLoss) return ["warning", "!", "Recovered, with a loss"];
   return isCapturing ? ["ok", "✓", "Data is safe"] : ["notice", "–", "Healthy, not recording"];
 }
@@ -73,7 +79,7 @@ function selectHeadline(report, hasLoss) {
 export const healthSummary = computed(() => {
   if (status.isStale) {
     const cause = `no API server has answered${status.updateTime ? ` since ${formatTime(status.updateTime)}` : ""}`;
-    const remedy = "check this computer's network. Capture does not depend on the API.";
+    const remedy = "check the API servers, and the network between them and this computer. Capture does not depend on the API.";
     const causes = [{ key: "stale", cause, remedy }];
     return { severity: "unknown", symbol: "?", headline: "STALE: state unknown", causes };
   }

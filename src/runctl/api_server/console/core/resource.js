@@ -5,6 +5,8 @@ import { signal } from "./view.js";
 
 // It exceeds the duration of a failover between API servers.
 const STALE_TOLERANCE_MS = 4000;
+// With the status's poll interval, a reply counts as current for 2 s. That is within the 3 s in which a stall must show.
+const DELAY_TOLERANCE_MS = 1000;
 const DEFAULT_INTERVAL_MS = 3000;
 
 const resourcesByKey = new Map();
@@ -15,6 +17,8 @@ class Resource {
   #isWatched = false;
   #isPolling = false;
   #staleTimer = null;
+  #delayTimer = null;
+  #isDelayed = signal(false);
   #requestCount = 0;
   #appliedRequestIndex = 0;
   #state = signal(
@@ -45,6 +49,11 @@ class Resource {
     return this.value === null ? this.error !== null : this.#state.value.isOverdue;
   }
 
+  /** True while a request has been without a result for DELAY_TOLERANCE_MS. */
+  get isDelayed() {
+    return this.#isDelayed.value;
+  }
+
   refreshIfWatched() {
     if (this.#isWatched) this.refresh();
   }
@@ -52,13 +61,16 @@ class Resource {
   async refresh() {
     const requestIndex = ++this.#requestCount;
     this.#staleTimer ??= setTimeout(() => this.#updateState({ isOverdue: true }), STALE_TOLERANCE_MS);
+    this.#delayTimer ??= setTimeout(() => (this.#isDelayed.value = true), DELAY_TOLERANCE_MS);
     try {
       const value = await this.#fetchValue(this.#state.peek().value);
       if (requestIndex < this.#appliedRequestIndex) return;
       this.#appliedRequestIndex = requestIndex;
       clearTimeout(this.#staleTimer);
-      this.#staleTimer = null;
+      clearTimeout(this.#delayTimer);
+      this.#staleTimer = this.#delayTimer = null;
       this.#updateState({ value, error: null, updateTime: Date.now(), isOverdue: false });
+      this.#isDelayed.value = false;
     } catch (error) {
       if (requestIndex > this.#appliedRequestIndex) this.#updateState({ error });
     }
