@@ -15,6 +15,7 @@ from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.log.replication import MAX_MESSAGE_BYTES, PROBE_INTERVAL_S, Replicator
 from runctl.log.writer import Batch
 from runctl.model.chunks import split_chunks
+from runctl.model.frontend_faults import FrontendFault
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import MAX_TICK, to_seconds
@@ -46,6 +47,8 @@ STALLED_CLAIM_FACTOR = 5
 CLAIM_SAMPLE_LIFETIME_S = 2.0
 # Beyond the flush interval. A process whose own backlog or claims are older is no proxy.
 MAX_PROXY_BACKLOG_S = 0.5
+# After a partition, a writer's peers have reconnected within this time.
+RECONNECTION_S = 2.0
 # For a slot that no other writer is saving, there is nobody to compare with.
 UNSHARED_PACE = Pace(0.0, 0.0)
 
@@ -62,6 +65,8 @@ class FrontendSource:
     reply_sizes: dict[int, float] = field(default_factory=dict)
     # How far the ring's newest tick was behind the present in the latest reply.
     lag_s: float = 0.0
+    # Before this time, none of its slots is saved beyond the capacity.
+    rescue_time: float = 0.0
 
     def find_free_connection(self) -> int | None:
         if self.reply_sizes and max(self.reply_sizes.values()) < MIN_STRIPED_REPLY_BYTES:
@@ -199,7 +204,7 @@ class ReadScheduler:
             self._pass_requested.notify()
 
     def _run_pass(self, is_poll: bool, now: float) -> None:
-        spare_slot_count = max(0, self._admit_leading_slots() - len(self.proxied_slots))
+        spare_slot_count = max(0, self._admit_leading_slots(now) - len(self.proxied_slots))
         demands = self._collect_demands(is_poll, now)
         if others := [demand for demand in demands if demand.is_help]:
             own = [demand for demand in demands if not demand.is_help]
@@ -219,7 +224,7 @@ class ReadScheduler:
             if grants[address] or (is_poll and self._needs_probe(source, now)):
                 self._start_read(source, grants[address], now)
 
-    def _admit_leading_slots(self) -> int:
+    def _admit_leading_slots(self, now: float) -> int:
         """Divide the capacity among the slots that no working writer precedes in, and return what is left for helping.
 
         The controller has counted the owned slots. Among the others, one that is being saved is given up only for one
@@ -251,7 +256,11 @@ class ReadScheduler:
             )
         )
         for index, capture in enumerate(leading):
-            is_rescued = capture.has_low_headroom and WriterRole.OWNER not in late_roles
+            # A process that is cut off hears no owner, and would read all its slots at the moment when it returns.
+            source = self._sources[capture.spec.frontend]
+            if capture.frontend_fault is FrontendFault.UNREACHABLE:
+                source.rescue_time = now + RECONNECTION_S
+            is_rescued = capture.has_low_headroom and now >= source.rescue_time and WriterRole.OWNER not in late_roles
             capture.is_leading = index < self.slot_capacity or capture.lease.role is WriterRole.OWNER or is_rescued
             capture.lacks_capacity = not capture.is_leading
         return max(
