@@ -94,7 +94,7 @@ async def send_alert(
     accepted_tick = dumps.choose_accepted_tick(issued_tick, present_tick)
     alert_id = await _resolve_alert_id(context, request, to_seconds(present_tick - trigger_tick))
     alert = dumps.build_alert(context.spec, alert_id, principal.name, trigger_tick, accepted_tick, request.is_drill)
-    alert = replace(alert, request_id=submission.request_id)
+    alert = replace(alert, request_id=submission.request_id, delay_ticks=max(0, accepted_tick - issued_tick))
     corrector = context.get_service(AlertCorrector)
     corrector.add_alert(alert, is_trigger_relative=request.trigger_time is None and request.trigger_tick is None)
     try:
