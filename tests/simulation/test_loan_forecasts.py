@@ -60,3 +60,12 @@ def test_slots_with_uneven_rates_fit_their_first_loan(bandwidth_bytes_per_s, mon
     # A measurement of rates needs a real disk and clock.
     monkeypatch.setattr("runctl.controller.cell.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
     run_lending_script(play_script, edit_spec=partial(use_uneven_rates, bandwidth_bytes_per_s))
+
+
+def test_standbys_that_cannot_save_do_not_replace_each_other_at_every_commit():
+    async def play_script(cluster, _operator):
+        for _ in cut_links(cluster, ["r00", "r01"], [FRONTEND.host]):
+            await asyncio.sleep(8)
+            assert max(cluster.read_slot_record(slot).last_epoch for slot in range(6)) < 20
+
+    run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (4, 5)))

@@ -10,6 +10,7 @@ from enum import Enum, auto
 
 from msgspec import Struct
 
+from runctl.controller.cell.slots.grants import ACTIVE_ROLES
 from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 
 ISOLATION_CRASH_COUNT = 3
@@ -172,7 +173,10 @@ class SlotHistory:
         max_gap_s = MAX_OBSERVATION_GAP_FRACTION * timeout_s
         self._unready.observe_keys([writer for writer in statuses if not statuses[writer].is_ready], now)
         self._at_fault.observe_keys([writer for writer in statuses if statuses[writer].is_at_fault], now, max_gap_s)
-        superseded = [writer for writer in statuses if is_view_complete and self._is_superseded(writer)]
+        # A replaced writer that gets a role again has a new timeout. Otherwise two failing standbys would alternate
+        # at every commit.
+        active_writers = filter(None, map(record.find_writer, ACTIVE_ROLES))
+        superseded = [writer for writer in active_writers if is_view_complete and self._is_superseded(writer)]
         self._superseded.observe_keys(superseded, now, max_gap_s)
         live_writers = [writer for writer in superseded if not statuses[writer].silence_s]
         self._superseded_while_up.observe_keys(live_writers, now, max_gap_s)
