@@ -11,6 +11,7 @@ site from its own servers alone.
 **Fix:** The run controller limits every such condition, `cell_unavailable` and `store_recovery` too, to the modules that have an
 included slot in the cell. Without any, it is at most `at_risk`. A controller calls a site unreachable only if it observes all of
 the site's readout servers.
+The end of a run or dump had the same mistake, and now waits for no cell whose slots it excluded throughout.
 
 **Test:** `tests/simulation/test_unused_cell.py::test_cell_refuses_runs_only_while_it_has_an_included_slot`
 

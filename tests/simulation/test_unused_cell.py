@@ -70,3 +70,19 @@ def test_alarm_of_another_cell_clears_and_recurs(fault, unknown_slots):
             assert find_slot_alarm(cluster).change_count > first_alarm.change_count
 
     run_health_script(play_script, edit_spec=use_separately_cabled_cells)
+
+
+@all_faults
+def test_run_settles_without_a_cell_whose_slots_it_excludes(fault):
+    async def play_script(cluster, operator):
+        slots = frozenset(slot for slot, cell in cluster.spec.cells_by_slot.items() if cell == FAULTY_CELL)
+        await operator.commit_change(partial(exclude_slots, slots=slots, applies_to_dumps=True, reason="test"))
+        for _ in fault(cluster):
+            await asyncio.sleep(4)
+            assert await start_checked_run(cluster, operator, PARTITION)
+            await asyncio.sleep(1)
+            await operator.stop_run()
+            await asyncio.sleep(3)
+            assert not cluster.read_control().runs
+
+    run_health_script(play_script, edit_spec=use_separately_cabled_cells)

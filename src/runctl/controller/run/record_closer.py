@@ -20,7 +20,7 @@ from runctl.etcd.store import Transaction
 from runctl.model.alarms import advance_alarm
 from runctl.model.cells import CellSpec
 from runctl.model.control import CaptureRecord, DumpRecord, RunRecord, RunState, SlotGroup
-from runctl.model.identifiers import CellId
+from runctl.model.identifiers import CellId, SlotId
 from runctl.model.slot_ranges import expand_slots
 from runctl.model.spec import ClusterSpec
 from runctl.model.timing import MIN_PROGRESS_INTERVAL_S
@@ -29,6 +29,7 @@ from runctl.runs import transitions
 from runctl.runs.change import ControlChange
 from runctl.runs.coverage import get_group_slots
 from runctl.runs.dumps import close_dump
+from runctl.runs.exclusions import collect_slots
 from runctl.runs.tables import CONTROL, REBUILD
 
 # Bounds the size of one transaction.
@@ -123,12 +124,17 @@ class RecordCloser:
             self._ended[key] = ended
 
     def _join_settlements(self, ended: EndedRecord, spec: ClusterSpec) -> Settlement:
-        """Only the cells with slots of the record count, so a cell without a controller delays no other partition."""
+        """Only cells with included slots of the record count, so one without a controller delays no other run."""
         record = ended.record
         joined = Settlement(
             is_dump=isinstance(record, DumpRecord), number=record.number, is_saved=True, is_committed=True
         )
-        for cell in _list_record_cells(record.slot_groups, spec.cells):
+        excluded_slots = collect_slots(
+            exclusion
+            for exclusion in record.exclusions
+            if exclusion.start_tick <= record.start_tick and record.stop_tick <= exclusion.stop_tick
+        )
+        for cell in _list_record_cells(record.slot_groups, excluded_slots, spec.cells):
             summary = self._cells.find_decisive_summary(cell, ended.revision)
             parts = {(part.is_dump, part.number): part for part in summary.settlements} if summary else {}
             part = parts.get((joined.is_dump, joined.number))
@@ -143,6 +149,8 @@ class RecordCloser:
 
 
 @lru_cache(maxsize=16)
-def _list_record_cells(slot_groups: tuple[SlotGroup, ...], cells: tuple[CellSpec, ...]) -> list[CellId]:
-    slots = {slot for group in slot_groups for slot in get_group_slots(group)}
+def _list_record_cells(
+    slot_groups: tuple[SlotGroup, ...], excluded_slots: frozenset[SlotId], cells: tuple[CellSpec, ...]
+) -> list[CellId]:
+    slots = {slot for group in slot_groups for slot in get_group_slots(group)} - excluded_slots
     return [CellId(index) for index, cell in enumerate(cells) if not slots.isdisjoint(expand_slots(cell.slot_ranges))]
