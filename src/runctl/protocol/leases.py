@@ -147,5 +147,7 @@ class ReportProgress(Request[ProgressReceipt]):
     backlog_s: float = 0.0
     # None while the process saves what it reads in time.
     bottleneck: Bottleneck | None = None
+    # The slots of other cells that the process owns.
+    foreign_slots: list[SlotId] = []
     # The cell of the slots. A process that serves several cells sends each of them its own report.
     cell: CellId = FIRST_CELL

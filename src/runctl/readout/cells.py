@@ -8,6 +8,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from runctl.model.identifiers import CellId, SlotId
+from runctl.model.leases import WriterRole
 from runctl.node.cell_links import CellLinks
 from runctl.node.link import ControllerLink
 from runctl.protocol.leases import Assignment, ReportProgress
@@ -72,7 +73,14 @@ class CellMultiplexer:
     def _select_part(self, report: ReportProgress, cell: CellId) -> ReportProgress:
         slots = [progress for progress in report.slots if self._cells_by_slot[progress.slot] == cell]
         idle_epochs = {slot: epoch for slot, epoch in report.idle_epochs.items() if self._cells_by_slot[slot] == cell}
-        return replace(report, slots=slots, idle_epochs=idle_epochs, cell=cell)
+        foreign_slots = [
+            slot.spec.slot
+            for other_cell, assignment in self._assignments.items()
+            if other_cell != cell
+            for slot in assignment.slots
+            if any(lease.role is WriterRole.OWNER and lease.writer == report.writer for lease in slot.leases)
+        ]
+        return replace(report, slots=slots, idle_epochs=idle_epochs, foreign_slots=foreign_slots, cell=cell)
 
     def _remove_assignment(self, cell: CellId) -> None:
         if assignment := self._assignments.pop(cell, None):

@@ -17,6 +17,7 @@ from runctl.capacity.placement import Candidate, SlotLoad, copy_candidates, list
 from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.slots.eviction import DurationTracker
 from runctl.controller.cell.slots.leases import LeaseReconciler
+from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import (
     StorageNode,
@@ -25,7 +26,7 @@ from runctl.controller.servers.storage_nodes import (
     list_storage_nodes,
 )
 from runctl.controller.term_store import TermStore
-from runctl.etcd.keys import LOANS, SPEC
+from runctl.etcd.keys import CELL_RECOVERIES, LOANS, SPEC
 from runctl.etcd.store import STORE_RETRY_INTERVAL_S, Outcome, Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import CellId, NodeKind, SlotId
@@ -80,6 +81,7 @@ class LoanReconciler:
     _store: TermStore
     _membership: Membership
     _leases: LeaseReconciler
+    _progress: ProgressTable
     _foreign_members: ForeignMembers
 
     def __post_init__(self) -> None:
@@ -92,8 +94,13 @@ class LoanReconciler:
         self._surpluses = DurationTracker()
         self._view.listeners.append(self._observe_loans)
         self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
+        # The lease reconciler must not place this term's first owners in the room of a forgotten loan.
+        self._foreign_members.set_proposed_loans(self._restore_shares(self._view.get() or {}))
 
     async def run(self) -> None:
+        if (loans := self._restore_shares(stored := self._view.get() or {})) != stored:
+            await self._commit_loans(loans)
+        self._foreign_members.set_proposed_loans(None)
         while True:
             if len(self._membership.cluster_spec.cells) == 1:
                 await self._changed.wait()
@@ -103,7 +110,7 @@ class LoanReconciler:
                 continue
             stored = self._view.get() or {}
             loans = set_borrower(stored, self._cell, self._plan_borrowing(stored.get(self._cell, Borrower())))
-            if (loans := self._plan_lending(loans)) != stored:
+            if (loans := self._plan_lending(self._restore_shares(loans))) != stored:
                 await self._commit_loans(loans)
 
     def _observe_loans(self, _key: str, old_loans: Loans | None, new_loans: Loans | None) -> None:
@@ -224,6 +231,24 @@ class LoanReconciler:
         capacity = self._leases.get_planner().capacity
         slots = {load.slot for load in process.slot_loads}.union(process.saving_slots)
         return _sum_loads([capacity.build_load(slot) for slot in slots if slot in capacity.spec.slots_by_id])
+
+    def _restore_shares(self, loans: Loans) -> Loans:
+        """Add the shares that an older store has forgotten. The borrower's leases use them until it is recovered."""
+        spec, orders = self._membership.cluster_spec, self._store.mirror.get_view(CELL_RECOVERIES)
+        for member in self._membership.list_home_members(NodeKind.READOUT) if orders.values else ():
+            report, node = self._progress.find_report(member.writer), member.node.name
+            slots = list(filter(None, map(spec.slots_by_id.get, report.message.foreign_slots if report else ())))
+            for cell in filter(orders.get, {spec.cells_by_slot[slot.slot] for slot in slots}):
+                borrower = loans.get(cell, Borrower())
+                loads = [
+                    SlotLoad(slot.slot, slot.dump_bytes_per_s)
+                    for slot in slots
+                    if spec.cells_by_slot[slot.slot] == cell
+                ]
+                if len(loads) > borrower.shares.get(node, CapacityShare()).slot_count:
+                    shares = borrower.shares | {node: _sum_loads(loads)}
+                    loans = set_borrower(loans, cell, replace(borrower, shares=shares))
+        return loans
 
     def _plan_lending(self, loans: Loans) -> Loans:
         """Return `loans` with a grant to at most one other cell."""

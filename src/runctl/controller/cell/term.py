@@ -178,7 +178,7 @@ class CellTerm(ActiveTerm):
             leases.list_conditions,
             logs.list_conditions,
         ]
-        loans = LoanReconciler(self._cell, self.store, membership, leases, self._foreign_members)
+        loans = LoanReconciler(self._cell, self.store, membership, leases, progress, self._foreign_members)
         hazards = CellDrainHazards(self.store, membership, table, progress, loans)
         self._drain_blocker_sources.append(hazards.list_drain_blockers)
         self.router.add(GetDrainCapacity, hazards.assess_capacity)
