@@ -7,7 +7,8 @@ import pytest
 from runctl.model.identifiers import NodeKind
 from tests.simulation import control_faults
 from tests.simulation.health_checks import run_health_script
-from tests.simulation.virtual_cluster import CONTROLLER_KINDS
+from tests.simulation.lending import power_off_servers, read_owner_servers
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, use_two_cells
 
 TAKEOVER_LIMIT_S = 3.0
 
@@ -61,3 +62,18 @@ def test_term_stays_when_no_other_controller_would_be_faster(fault):
         assert cluster.read_terms() == terms
 
     run_health_script(play_script)
+
+
+@pytest.mark.parametrize("cpu_share", [0.004, 0.005])
+def test_starved_standbys_do_not_depose_a_controller_whose_heartbeats_are_late(cpu_share):
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        for _ in control_faults.limit_all_controllers(cluster, cpu_share):
+            await asyncio.sleep(10)
+            terms = cluster.read_terms()
+            for _ in power_off_servers(cluster, "r0"):
+                await asyncio.sleep(25)
+                assert "r0" not in read_owner_servers(cluster)
+                assert cluster.read_terms() == terms
+
+    run_health_script(play_script, edit_spec=use_two_cells)

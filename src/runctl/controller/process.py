@@ -42,6 +42,8 @@ logger = logging.getLogger(__name__)
 # Heartbeats are timestamped by the check that reads them, so this adds to the detection time.
 CHECK_INTERVAL_S = 0.025
 MESSAGES_PER_HEARTBEAT = 64
+# The additional silence that a starved standby tolerates of a starved active controller.
+STARVED_TERM_GRACE_S = 5.0
 
 
 DetectorT = TypeVar("DetectorT", bound=RollbackDetector)
@@ -257,9 +259,24 @@ class Controller(Router, ABC, Generic[DetectorT]):
             record,
             peers,
             membership.alive_count,
-            membership.timing.failure_timeout_s + self._compute_campaign_delay(peers),
+            membership.timing.failure_timeout_s + self._compute_campaign_delay(peers) + self._compute_grace(record),
             is_active_server_down=record is not None and membership.is_server_down(record.node),
         )
+
+    def _compute_grace(self, record: TermRecord | None) -> float:
+        """If all controllers are starved, each successor's heartbeats would be late too, and no term would do work."""
+        membership = self._membership
+        member = membership.members.get(record.node) if record else None
+        if not (record and member and membership.visibility.is_overloaded(membership.clock.time)):
+            return 0.0
+        heartbeat = member.heartbeat
+        may_be_running = (
+            isinstance(heartbeat, ControllerHeartbeat)
+            and heartbeat.active_term == record.term
+            and heartbeat.was_recently_starved
+            and not member.has_exited
+        )
+        return STARVED_TERM_GRACE_S if may_be_running else 0.0
 
     def _can_detect_rollback(self) -> bool:
         """After a cold start, some server whose disk was not restored along with etcd's must have registered."""
