@@ -11,3 +11,6 @@
 **Test:** `test_next_does_not_drop_a_deferred_pause` in `tests/unit/runs/test_transitions.py`.
 
 **Cost:** The operator must wait for the dump or withdraw the pause.
+
+The promise check's model had the same mistake: it required `run next` to succeed while a pause waited. It now requires
+the refusal.

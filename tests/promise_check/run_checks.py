@@ -11,7 +11,7 @@ OPEN_PHASES = {"running", "pausing", "paused"}
 # For each action, the phases in which it is accepted and the phases in which it may leave the run.
 TRANSITIONS = {
     "start": ({"stopped"}, {"running"}),
-    "next": (OPEN_PHASES, {"running"}),
+    "next": ({"running", "paused"}, {"running"}),
     "stop": (OPEN_PHASES | {"stopping"}, {"stopping"}),
     "pause": ({"running", "pausing"}, {"pausing", "paused"}),
     "resume": ({"pausing", "paused"}, {"running"}),
