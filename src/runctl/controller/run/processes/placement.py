@@ -76,18 +76,25 @@ def build_template(process: ProcessSpec) -> ProcessSpec:
 
 
 def list_pinned_replicas(
-    spec: ClusterSpec, replicas: Collection[ReplicaRecord], removed_servers: Container[str]
+    spec: ClusterSpec,
+    replicas: Collection[ReplicaRecord],
+    removed_servers: Container[str],
+    loads: "ServerLoads | None" = None,
 ) -> Iterator[tuple[ProcessSpec, list[str]]]:
-    """Yield each process whose placement allows only `removed_servers`, with its declared ones among `replicas`."""
+    """Yield each process with those of its declared `replicas` that only `removed_servers` can run.
+
+    Without `loads`, only the placement counts, and not the other servers' free resources.
+    """
+    other_servers = [server for server in spec.servers if server.name not in removed_servers]
+
+    def can_move(process: ProcessSpec, version: ProcessSpec) -> bool:
+        servers = filter(process.placement.matches_server, other_servers)
+        return any(loads is None or loads.has_room(server, version) for server in servers)
+
     for process in spec.processes:
-        names = [
-            replica.name
-            for replica in replicas
-            if replica.process.name == process.name and replica.index < process.replicas
-        ]
-        other_servers = (server for server in spec.servers if server.name not in removed_servers)
-        if names and not any(process.placement.matches_server(server) for server in other_servers):
-            yield process, sorted(names)
+        declared = (item for item in replicas if item.process.name == process.name and item.index < process.replicas)
+        if names := sorted(replica.name for replica in declared if not can_move(process, replica.process)):
+            yield process, names
 
 
 def describe_pinned_replicas(names: list[str]) -> str:

@@ -15,6 +15,7 @@ from runctl.controller.run.processes.lost_servers import (
 from runctl.controller.run.processes.placement import (
     ProcessPlan,
     ProcessSnapshot,
+    ServerLoads,
     describe_pinned_replicas,
     list_pinned_replicas,
     plan_processes,
@@ -199,12 +200,15 @@ class ReplicaReconciler:
         return self._store.batches.submit(transaction)
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
-        """An optional replica that no other server may run does not block: it starts again after the reboot."""
+        """An optional replica that no other server can run does not block: it starts again after the reboot."""
         if server not in self._membership.list_live_servers():
             return
-        spec = self._membership.spec
         names = {*self._replicas_by_server[server], *self._agents.list_reported_replicas(server)}
-        for process, pinned_names in list_pinned_replicas(spec, self._replicas_by_server[server].values(), [server]):
+        if not names:
+            return
+        removed_servers = {server, *self._store.directives.draining_servers, *list_lost_servers(self._membership)}
+        replicas, loads = self._replicas_by_server[server].values(), ServerLoads(self._agents.replicas.values())
+        for process, pinned_names in list_pinned_replicas(self._membership.spec, replicas, removed_servers, loads):
             names.difference_update(pinned_names)
             if process.required:
                 yield describe_pinned_replicas(pinned_names)
