@@ -1,8 +1,13 @@
 """Replicas whose server cannot keep them."""
 
+import json
+import os
+import signal
+
 import pytest
 
-from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replicas
+from runctl.sim.processes import is_process_alive
+from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replica, wait_for_replicas
 from tests.support.waiting import wait_until
 
 
@@ -23,3 +28,23 @@ def test_drain_does_not_wait_for_an_optional_replica_that_can_run_nowhere_else(c
     finally:
         for server in servers:
             cluster.client.undrain_server(server)
+
+
+def test_server_that_was_removed_while_unreachable_stops_its_processes_and_can_return(start_cluster):
+    server = "r4-s3"
+    process = build_shell_process("pulser", "exec sleep 1000", placement={"server": server})
+    cluster = start_cluster("small", {"processes": [process]})
+    pids = [wait_for_replicas(cluster)["pulser-0"].pid, cluster.client.get_process(f"readout-{server}-0").pid]
+    agent_pid = next(item.pid for item in cluster.list_processes() if item.name == f"agent-{server}")
+    cluster.inject_fault("network-partition", f"server/{server}")
+    # Otherwise the old connection could outlast the partition, and deliver the removal.
+    os.kill(agent_pid, signal.SIGHUP)
+    wait_for_replica(cluster, "pulser-0", lambda replica: replica.state == "unknown")
+    original, config = cluster.read_config(), cluster.read_config() | {"processes": []}
+    for rack in config["sites"][0]["racks"]:
+        rack["servers"] = [item for item in rack["servers"] if item["name"] != server]
+    cluster.client.apply_config(json.dumps(config))
+    cluster.restore(f"server/{server}")
+    wait_until(lambda: not any(map(is_process_alive, pids)), timeout_s=60)
+    cluster.apply_config(original)
+    wait_for_replicas(cluster, server=server)

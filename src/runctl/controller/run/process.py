@@ -43,6 +43,8 @@ class RunController(Controller[RunWitness]):
         )
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
+        if isinstance(self.active, RunTerm) and self.active.notify_removed_agent(connection, registration):
+            return
         if not self._agent_specs.accept_unknown_agent(connection, registration):
             super()._register_member(connection, registration)
 

@@ -50,12 +50,16 @@ from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.frontend.clock import DetectorClock
 from runctl.model.alarms import ISOLATION_KEY
 from runctl.model.health import Condition, merge_conditions
+from runctl.model.identifiers import NodeKind
 from runctl.node.context import NodeContext
 from runctl.protocol.capacity import GetMargins, MarginList
 from runctl.protocol.maintenance import CheckDeclareLost, DiskStatus, DiskStatusList, GetDisks
-from runctl.protocol.membership import GetMarks, MarksReport
+from runctl.protocol.membership import GetMarks, MarksReport, Register
 from runctl.transport.connection import Connection
 from runctl.transport.peers import PeerPool
+
+# The agent of a removed server has this long to fetch the spec. It then registers again, in case it has been added.
+REMOVED_AGENT_TIMEOUT_S = 2.0
 
 
 class RunTerm(ActiveTerm):
@@ -73,6 +77,8 @@ class RunTerm(ActiveTerm):
         super().__init__(node, store, membership, clock, record_message)
         self._network = node.network
         self._witness = witness
+        # None until the recovery has finished.
+        self._agents: AgentTable | None = None
         self._own_mirror = own_mirror
         self._peers = PeerPool(node.network)
         self.cells = cells = CellMonitor(store, membership, self._peers)
@@ -108,6 +114,23 @@ class RunTerm(ActiveTerm):
     async def run_reconcilers(self, activate: Callable[[], None]) -> None:
         with contextlib.closing(self._peers):
             await super().run_reconcilers(activate)
+
+    def notify_removed_agent(self, connection: Connection, registration: Register) -> bool:
+        """Return whether the sender is the agent of a removed server. It may have been unreachable at its removal.
+
+        An agent that has never seen a term is that of a new server, which an `apply` is about to add.
+        """
+        name, marks, spec = registration.node, registration.marks, self.membership.spec
+        if self._agents is None or not name.startswith(f"{NodeKind.AGENT}-") or name in spec.nodes_by_name:
+            return False
+        if not 0 < marks.term <= self.store.term or marks.spec_generation > spec.generation:
+            return False
+        connection.send(self.publisher.build_leadership())
+        self._agents.send_removal(connection)
+        asyncio.get_running_loop().call_later(
+            REMOVED_AGENT_TIMEOUT_S, connection.close, f"node={name} is not in the spec"
+        )
+        return True
 
     async def _prepare_reconcilers(self, group: asyncio.TaskGroup, activate: Callable[[], None]) -> list[Reconciler]:
         group.create_task(self.work.run())
@@ -168,7 +191,7 @@ class RunTerm(ActiveTerm):
 
     def _create_process_reconcilers(self, alerts: AlertRecorder) -> list[Reconciler]:
         store, membership, cells = self.store, self.membership, self.cells
-        agents = AgentTable(store, membership, self.router)
+        self._agents = agents = AgentTable(store, membership, self.router)
         rollouts = RolloutRecorder(store, membership, agents, self._followers.progress)
         replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts, alerts.may_have_dump)
         transitions = TransitionReconciler(store, membership, self._transitions, agents)

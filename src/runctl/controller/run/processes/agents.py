@@ -12,7 +12,15 @@ from runctl.model.processes import ReplicaRecord, find_followed_partition
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.node.spec_codec import compute_spec_digest, pack_spec
 from runctl.protocol.base import Message
-from runctl.protocol.processes import GetSpec, PackedSpec, ProcessReport, ProcessState, ProcessStatus, SpecVersion
+from runctl.protocol.processes import (
+    GetSpec,
+    PackedSpec,
+    ProcessReport,
+    ProcessState,
+    ProcessStatus,
+    ReplicaAssignment,
+    SpecVersion,
+)
 from runctl.transport.connection import Connection, Router
 
 
@@ -93,8 +101,14 @@ class AgentTable:
             return
         self._version, self._packed_spec = SpecVersion(spec.generation, compute_spec_digest(spec)), None
         for server in [server for server in self._connections if server not in spec.servers_by_name]:
-            self._connections.pop(server).send(self._version)
+            self.send_removal(self._connections.pop(server))
             self._statuses.pop(server, None)
+
+    def send_removal(self, connection: Connection) -> None:
+        """Make the agent of a server that has left the spec stop its processes."""
+        if self._version:
+            connection.send(ReplicaAssignment([]))
+            connection.send(self._version)
 
     def send_spec_version(self, member: Member) -> None:
         if member.node.kind is NodeKind.AGENT and member.connection:
