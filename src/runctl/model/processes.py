@@ -32,6 +32,8 @@ class ReplicaRecord(Struct, frozen=True, kw_only=True):
     index: int
     server: str
     epoch: int
+    # The loss of its server has moved it to another rack.
+    is_displaced: bool = False
 
     @property
     def name(self) -> str:

@@ -48,3 +48,23 @@ def test_server_that_was_removed_while_unreachable_stops_its_processes_and_can_r
     wait_until(lambda: not any(map(is_process_alive, pids)), timeout_s=60)
     cluster.apply_config(original)
     wait_for_replicas(cluster, server=server)
+
+
+def test_replicas_that_a_failure_has_put_in_one_rack_are_spread_again(cluster):
+    config = cluster.read_config()
+    for rack in config["sites"][0]["racks"]:
+        for server in rack["servers"]:
+            if server["name"] in ("r1-s1", "r1-s2", "r4-s3"):
+                server["labels"] = {"trigger": "allowed"}
+    cluster.apply_config(config)
+    placement = {"labels": {"trigger": "allowed"}}
+    declare_processes(cluster, build_shell_process("pair", "exec sleep 1000", replicas=2, placement=placement))
+
+    def list_racks():
+        return {cluster.spec.servers_by_name[replica.server].rack for replica in wait_for_replicas(cluster).values()}
+
+    wait_until(lambda: list_racks() == {"r1", "r4"})
+    cluster.inject_fault("power-loss", "server/r4-s3")
+    wait_until(lambda: list_racks() == {"r1"})
+    cluster.restore("server/r4-s3")
+    wait_until(lambda: list_racks() == {"r1", "r4"}, timeout_s=60)

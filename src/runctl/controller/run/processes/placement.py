@@ -64,6 +64,8 @@ class ReplicaPlacement(NamedTuple):
 class ProcessPlan:
     placements: list[ReplicaPlacement] = field(default_factory=list)
     removals: list[str] = field(default_factory=list)
+    # The names of the `placements` whose records get `is_displaced`.
+    displaced_replicas: set[str] = field(default_factory=set)
     # False while some replica is not as declared, whether or not this plan changes it.
     is_converged: bool = True
     # By process name: a replica that keeps its old version, because no server has the resources for the new one.
@@ -176,14 +178,21 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
         if server := old.server if old and can_stay else next(servers, None):
             if old:
                 loads.processes[old.server].remove(old.process)
+                if _is_displaced(snapshot, old, eligible[server]):
+                    plan.displaced_replicas.add(old.name)
             loads.processes[server].append(version)
             plan.placements.append(ReplicaPlacement(version, index, server, cause))
         elif old and old.process != version and old.server in eligible:
             plan.oversized_replicas.setdefault(process.name, old.name)
 
 
+def _is_displaced(snapshot: ProcessSnapshot, old: ReplicaRecord, target: ServerSpec) -> bool:
+    source = snapshot.spec.servers_by_name.get(old.server)
+    return old.is_displaced if source and source.rack == target.rack else old.server in snapshot.lost_servers
+
+
 def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
-    """Move one replica if all are on one server although another could run it.
+    """Move one replica if all are on one server, or failures have put all in one rack, and another could run it.
 
     For example, a lost replica is placed beside the only other one while no further server is reachable. Without this
     move they would stay together after the servers have returned. A move restarts the replica, so a placement that is
@@ -191,10 +200,15 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
     """
     replicas = [snapshot.replicas[name] for name in list_replica_names(process)]
     used_servers = {replica.server for replica in replicas}
-    if len(replicas) < 2 or len(used_servers) > 1:
+    used_racks = {snapshot.spec.servers_by_name[server].rack for server in used_servers}
+    shares_server = len(used_servers) == 1
+    movable = [replica for replica in replicas if shares_server or replica.is_displaced]
+    if len(replicas) < 2 or len(used_racks) > 1 or not movable:
         return
     template = snapshot.get_target_version(process)
-    eligible = snapshot.list_eligible_servers(process)
+    eligible = [
+        server for server in snapshot.list_eligible_servers(process) if shares_server or server.rack not in used_racks
+    ]
     targets = [server for server in eligible if server.name not in used_servers and loads.has_room(server, template)]
     if not targets:
         return
@@ -208,13 +222,15 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
     if snapshot.is_dump_in_progress or not are_all_working:
         return
     stable_targets = [server for server in targets if server.name not in snapshot.returning_servers]
-    used_rack = snapshot.spec.servers_by_name[replicas[0].server].rack
-    other_rack_targets = [server for server in stable_targets if server.rack != used_rack]
+    other_rack_targets = [server for server in stable_targets if server.rack not in used_racks]
     if target := next(loads.iterate_servers(other_rack_targets or stable_targets, template), None):
-        newest = max(replicas, key=lambda replica: replica.epoch)
+        newest = max(movable, key=lambda replica: replica.epoch)
         loads.processes[newest.server].remove(template)
         loads.processes[target].append(template)
-        plan.placements.append(ReplicaPlacement(template, newest.index, target, "all replicas shared a server"))
+        cause = f"all replicas shared a {'server' if shares_server else 'rack'}"
+        plan.placements.append(ReplicaPlacement(template, newest.index, target, cause))
+        if _is_displaced(snapshot, newest, snapshot.spec.servers_by_name[target]):
+            plan.displaced_replicas.add(newest.name)
 
 
 def _select_replicas(

@@ -29,7 +29,7 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
-from runctl.model.processes import ReplicaRecord
+from runctl.model.processes import ReplicaRecord, format_replica_name
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ReplicaAssignment
@@ -178,7 +178,10 @@ class ReplicaReconciler:
     async def _commit_plan(self, plan: ProcessPlan) -> None:
         changes: list[tuple[str, str, ReplicaRecord | None]] = [(name, "", None) for name in plan.removals]
         for process, index, server, cause in plan.placements:
-            placed = ReplicaRecord(process=process, index=index, server=server, epoch=next(self._epochs))
+            is_displaced = format_replica_name(process.name, index) in plan.displaced_replicas
+            placed = ReplicaRecord(
+                process=process, index=index, server=server, epoch=next(self._epochs), is_displaced=is_displaced
+            )
             changes.append((placed.name, cause, placed))
         outcomes = await asyncio.gather(*(self._submit_change(name, record) for name, _, record in changes))
         descriptions: defaultdict[str, list[str]] = defaultdict(list)
