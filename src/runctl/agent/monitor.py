@@ -45,7 +45,7 @@ MAX_ERROR_BYTES = 400
 RETRY_INTERVAL_S = 0.05
 # A replica's failure waits this long for a restarted agent to read it.
 FAILURE_RETENTION_S = 30.0
-# Declared processes yield the CPU to capture.
+# Declared processes yield the CPU to capture, unless they may send alerts: a late alert loses the start of a dump.
 DECLARED_NICENESS = 10
 
 
@@ -139,7 +139,8 @@ class Monitor:
         self._output_fd, self._child_output_fd = os.pipe()
         os.set_blocking(self._output_fd, False)
         if identity.replica:
-            os.nice(DECLARED_NICENESS)
+            if identity.replica.process.api_role == "viewer":
+                os.nice(DECLARED_NICENESS)
             self._dump_events = self._open_channel(DUMP_FD)
             self._announce_dump(launch.dump)
             if identity.replica.process.follows_run_state:

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 
+import psutil
 import pytest
 
 from runctl.sim.processes import is_process_alive
@@ -68,3 +69,14 @@ def test_replicas_that_a_failure_has_put_in_one_rack_are_spread_again(cluster):
     wait_until(lambda: list_racks() == {"r1"})
     cluster.restore("server/r4-s3")
     wait_until(lambda: list_racks() == {"r1", "r4"}, timeout_s=60)
+
+
+def test_process_that_may_send_alerts_has_the_cpu_priority_of_the_daemons(cluster):
+    roles = ("viewer", "alert", "operator")
+    declare_processes(
+        cluster, *(build_shell_process(f"{role}-role", "exec sleep 1000", api_role=role) for role in roles)
+    )
+    replicas = wait_for_replicas(cluster)
+    daemon_niceness = psutil.Process(cluster.client.get_process("readout-r1-s1-0").pid).nice()
+    expected = [min(19, daemon_niceness + 10), daemon_niceness, daemon_niceness]
+    assert [psutil.Process(replicas[f"{role}-role-0"].pid).nice() for role in roles] == expected
