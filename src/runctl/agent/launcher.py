@@ -36,13 +36,16 @@ class AgentSettings:
         return self.server_directory / "processes" / replica_name
 
 
+def prepare_working_directory(settings: AgentSettings, launch: Launch) -> None:
+    working_directory = settings.get_working_directory(launch.identity.name)
+    working_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    (working_directory / CLIENT_CONFIG_FILE).touch(mode=0o600)
+    (working_directory / CLIENT_CONFIG_FILE).write_bytes(launch.client_config)
+
+
 def run_process(settings: AgentSettings, launch: Launch) -> None:
     if replica := launch.identity.replica:
-        working_directory = settings.get_working_directory(replica.name)
-        working_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        os.chdir(working_directory)
-        Path(CLIENT_CONFIG_FILE).touch(mode=0o600)
-        Path(CLIENT_CONFIG_FILE).write_bytes(launch.client_config)
+        os.chdir(settings.get_working_directory(replica.name))
         os.environ.update(launch.environment)
         _run_command(replica.name, replica.process.command)
         return

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from runctl import __version__
 from runctl.agent.checks import CheckRunner
 from runctl.agent.fork_server import ForkServer
-from runctl.agent.launcher import AgentSettings
+from runctl.agent.launcher import AgentSettings, prepare_working_directory
 from runctl.agent.monitor_client import MonitorClient
 from runctl.agent.monitor_protocol import (
     ActiveDump,
@@ -74,6 +74,7 @@ class SupervisedProcess:
         self._is_crash_looping = False
         self._restart_count = adopted.restart_count if adopted else 0
         self._consecutive_failure_count = 0
+        self._has_launch_failed = False
         self._last_error = ""
         self._removed = Signal()
         context.ports.ports_by_replica[identity.name] = adopted.ports if adopted else {}
@@ -94,6 +95,7 @@ class SupervisedProcess:
             epoch=replica.epoch if replica else None,
             run_state=status.run_state if status else None,
             ports=status.ports if status else {},
+            has_launch_failed=self._has_launch_failed,
         )
 
     def get_credentials_id(self) -> str | None:
@@ -136,7 +138,7 @@ class SupervisedProcess:
             try:
                 has_failed = await self._supervise_once()
             except OSError as error:
-                has_failed, self._status = True, None
+                has_failed, self._has_launch_failed, self._status = True, True, None
                 self._record_failure(f"could not be launched: {error}")
             self._monitor = self._status = None
             if self.is_removed:
@@ -175,6 +177,8 @@ class SupervisedProcess:
             context.ports.allocate_ports(replica.name, replica.process.ports)
         launch = context.prepare_launch(self.identity)
         launch.restart_count, launch.last_error = self._restart_count, self._last_error
+        if replica:
+            await asyncio.to_thread(prepare_working_directory, context.settings, launch)
         return await MonitorClient.start(address, context.fork_server, launch)
 
     async def _supervise_once(self) -> bool:
@@ -185,6 +189,7 @@ class SupervisedProcess:
             if status is None:
                 raise ChildProcessError("its monitor exited")
             self._monitor, self._restart_count = monitor, status.restart_count
+            self._has_launch_failed = False
             self._desired = self._desired or status.desired
             if self.is_removed or status.identity != self.identity:
                 monitor.send_command(Terminate())

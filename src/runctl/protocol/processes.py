@@ -37,6 +37,8 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     epoch: int | None = None
     run_state: ProcessTarget | None = None
     ports: dict[str, int] = {}
+    # Its latest launch failed before its command ran, for example on a full file system.
+    has_launch_failed: bool = False
 
 
 class FailureReport(Struct, frozen=True, kw_only=True):

@@ -80,3 +80,15 @@ def test_process_that_may_send_alerts_has_the_cpu_priority_of_the_daemons(cluste
     daemon_niceness = psutil.Process(cluster.client.get_process("readout-r1-s1-0").pid).nice()
     expected = [min(19, daemon_niceness + 10), daemon_niceness, daemon_niceness]
     assert [psutil.Process(replicas[f"{role}-role-0"].pid).nice() for role in roles] == expected
+
+
+def test_replica_leaves_a_server_that_cannot_write_its_directory(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    directory = cluster.get_server_directory("r4-s3") / "processes"
+    directory.mkdir(exist_ok=True)
+    (directory / "blocked-0").touch()
+    process = build_shell_process("blocked", "exec sleep 1000", placement={"server": "r4-s3"})
+    declare_processes(cluster, process)
+    wait_for_replicas(cluster, state="backoff")
+    declare_processes(cluster, process | {"placement": {"rack": "r4"}})
+    assert wait_for_replicas(cluster)["blocked-0"].server != "r4-s3"

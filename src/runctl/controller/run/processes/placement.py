@@ -1,6 +1,7 @@
 """Decides where the replicas of declared processes run, as a pure function of a snapshot."""
 
 import heapq
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
@@ -19,6 +20,7 @@ from runctl.model.spec import (
 ROLLOUT_FRACTION = 0.1
 # Absorbs the rounding error of summed CPU requests.
 CPU_TOLERANCE = 1e-9
+LAUNCH_FAILURE_CAUSE = "its server could not launch it"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -30,6 +32,9 @@ class ProcessSnapshot:
     # Servers that return together are heard one after another, and the first must not get the others' replicas.
     returning_servers: Container[str] = ()
     draining_servers: Container[str] = ()
+    # The replicas that their servers cannot launch, and the servers on which that has happened recently.
+    unlaunchable_replicas: Container[str] = ()
+    faulty_servers: Container[str] = ()
     is_dump_in_progress: bool = False
     # For each process whose declared version has failed: the version that its replicas run instead.
     fallback_versions: Mapping[str, ProcessSpec] = field(default_factory=dict)
@@ -167,14 +172,20 @@ def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Server
         _spread_replicas(snapshot, process, loads, plan)
         return
     eligible = {server.name: server for server in snapshot.list_eligible_servers(process)}
-    free_servers = loads.iterate_servers(eligible.values(), template)
+    preferred = [server for server in eligible.values() if server.name not in snapshot.faulty_servers]
+    faulty = [server for server in eligible.values() if server.name in snapshot.faulty_servers]
+    free_servers = loads.iterate_servers(preferred, template)
     are_all_returning = all(server in snapshot.returning_servers for server in eligible)
     for index, (version, cause) in selected.items():
         old = snapshot.replicas.get(format_replica_name(process.name, index))
         if old and old.server in snapshot.lost_servers and are_all_returning:
             continue
-        servers = free_servers if version == template else loads.iterate_servers(eligible.values(), version)
+        servers = free_servers if version == template else loads.iterate_servers(preferred, version)
         can_stay = old and old.server in eligible and loads.has_room(eligible[old.server], version, old.process)
+        if cause == LAUNCH_FAILURE_CAUSE and can_stay:
+            can_stay = False
+        else:
+            servers = itertools.chain(servers, loads.iterate_servers(faulty, version))
         if server := old.server if old and can_stay else next(servers, None):
             if old:
                 loads.processes[old.server].remove(old.process)
@@ -221,7 +232,11 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
     )
     if snapshot.is_dump_in_progress or not are_all_working:
         return
-    stable_targets = [server for server in targets if server.name not in snapshot.returning_servers]
+    stable_targets = [
+        server
+        for server in targets
+        if server.name not in snapshot.returning_servers and server.name not in snapshot.faulty_servers
+    ]
     other_rack_targets = [server for server in stable_targets if server.rack not in used_racks]
     if target := next(loads.iterate_servers(other_rack_targets or stable_targets, template), None):
         newest = max(movable, key=lambda replica: replica.epoch)
@@ -256,6 +271,8 @@ def _select_replicas(
             outdated[index] = "its declaration changed"
         elif not process.placement.matches_server(snapshot.spec.servers_by_name[replica.server]):
             outdated[index] = "its placement changed"
+        if replica and name in snapshot.unlaunchable_replicas:
+            selected.setdefault(index, (replica.process, LAUNCH_FAILURE_CAUSE))
     plan.is_converged &= not (selected or outdated)
     if outdated and not snapshot.is_dump_in_progress:
         for index, version in _select_step(snapshot, process, outdated):

@@ -32,13 +32,19 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, format_replica_name
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Signal
-from runctl.protocol.processes import ProcessState, ReplicaAssignment
+from runctl.protocol.processes import ProcessState, ProcessStatus, ReplicaAssignment
 
 # Epochs count from the term times this number, so they rise across failovers and restores without being stored.
 EPOCHS_PER_TERM = 10**9
 SCAN_INTERVAL_S = 0.25
 # A replica that was replaced must work for this long before another one is moved or replaced.
 MIN_UPTIME_S = 1.0
+# After a server could not launch a replica, it is the last choice for this long.
+LAUNCH_FAILURE_BACKOFF_S = 600.0
+
+
+def is_unlaunchable(status: ProcessStatus) -> bool:
+    return status.has_launch_failed and status.state is ProcessState.BACKOFF
 
 
 @dataclass(eq=False)
@@ -59,7 +65,10 @@ class ReplicaReconciler:
         self._arrival_time = self._clock.time
         # For each replica placed in this term and not yet proven: its PID, and since when it has worked.
         self._unproven: dict[str, tuple[int | None, float]] = {}
+        # By server name.
+        self._launch_failure_times: dict[str, float] = {}
         self.planned_generation = 0
+        self._agents.report_listeners.append(self._record_launch_failures)
         self._view.listeners.append(self._record_change)
         self._store.mirror.get_view(SPEC).listeners.append(self._changed.notify)
         self._store.mirror.get_view(DIRECTIVES).listeners.append(self._changed.notify)
@@ -119,6 +128,12 @@ class ReplicaReconciler:
             self._arrival_time = self._clock.time
             self._changed.notify()
 
+    def _record_launch_failures(self, statuses: list[ProcessStatus]) -> None:
+        for status in filter(is_unlaunchable, statuses):
+            if status.server:
+                self._launch_failure_times[status.server] = self._clock.time
+                self._changed.notify()
+
     def send_desired_state(self, member: Member) -> None:
         if member.node.kind is NodeKind.AGENT and self._store.mirror.get_view(SPEC).get():
             self._send_assignment(member.node.server.name)
@@ -150,6 +165,8 @@ class ReplicaReconciler:
 
     def _build_snapshot(self, assessment: RolloutAssessment) -> ProcessSnapshot:
         unproven = {*self._unproven, *assessment.unproven_replicas}
+        statuses = map(self._agents.get_replica_status, self._agents.replicas)
+        backoff_start_time = self._clock.time - LAUNCH_FAILURE_BACKOFF_S
         return ProcessSnapshot(
             spec=self._membership.spec,
             replicas=self._agents.replicas,
@@ -157,6 +174,8 @@ class ReplicaReconciler:
             lost_servers=list_lost_servers(self._membership),
             returning_servers=list_returning_servers(self._membership),
             draining_servers=self._store.directives.draining_servers,
+            unlaunchable_replicas={status.name for status in statuses if is_unlaunchable(status)},
+            faulty_servers={name for name, time in self._launch_failure_times.items() if time > backoff_start_time},
             is_dump_in_progress=self._store.control.is_dump_in_progress,
             fallback_versions=assessment.fallback_versions,
             good_versions=assessment.good_versions,
