@@ -11,7 +11,7 @@ import psutil
 from runctl.model.spec import LimitsSpec
 
 SAMPLE_INTERVAL_S = 0.1
-# Finding new descendants reads every process of the server, so it is done less often.
+# A full scan for descendants reads every process of the server. The samples in between read only the new ones.
 TREE_SCAN_INTERVAL_S = 1.0
 
 
@@ -26,6 +26,10 @@ class LimitSampler:
     def __init__(self, limits: LimitsSpec, now: float) -> None:
         self._limits = limits
         self._processes: list[psutil.Process] = []
+        self._seen_pids: set[int] = set()
+        # The CPU time of each descendant at its latest sample, without its children, and the sum for those that ended.
+        self._own_cpu_s: dict[psutil.Process, float] = {}
+        self._ended_cpu_s = 0.0
         self._is_throttled = False
         # The CPU time that the tree has used, and that it may have used by now.
         self._used_cpu_s = self._allowed_cpu_s = 0.0
@@ -33,8 +37,7 @@ class LimitSampler:
 
     def enforce_limits(self, now: float) -> bool:
         """Throttle the tree while it is over `cpus`. Return whether it exceeds `memory_bytes`."""
-        if now >= self._scan_time:
-            self._processes, self._scan_time = psutil.Process().children(recursive=True), now + TREE_SCAN_INTERVAL_S
+        self._find_descendants(now)
         if cpus := self._limits.cpus:
             self._allowed_cpu_s = min(self._allowed_cpu_s, self._used_cpu_s + cpus * SAMPLE_INTERVAL_S)
             self._allowed_cpu_s += cpus * (now - self._previous_time)
@@ -44,6 +47,19 @@ class LimitSampler:
         limit = self._limits.memory_bytes
         return limit is not None and self._measure_memory(False) > limit and self._measure_memory(True) > limit
 
+    def _find_descendants(self, now: float) -> None:
+        if now >= self._scan_time:
+            self._seen_pids = set(psutil.pids())
+            self._processes, self._scan_time = psutil.Process().children(recursive=True), now + TREE_SCAN_INTERVAL_S
+        elif self._limits.cpus:
+            previous_pids, self._seen_pids = self._seen_pids, set(psutil.pids())
+            tree_pids = {os.getpid(), *(process.pid for process in self._processes)}
+            for pid in sorted(self._seen_pids - previous_pids - tree_pids):
+                with contextlib.suppress(psutil.Error):
+                    if (process := psutil.Process(pid)).ppid() in tree_pids:
+                        self._processes.append(process)
+                        tree_pids.add(pid)
+
     def _set_throttled(self, is_throttled: bool) -> None:
         for process in self._processes if is_throttled or self._is_throttled else ():
             with contextlib.suppress(psutil.Error):
@@ -51,12 +67,17 @@ class LimitSampler:
         self._is_throttled = is_throttled
 
     def _measure_cpu_time(self) -> float:
+        """Return the higher of two lower bounds. The kernel's totals omit each child whose parent ignores SIGCHLD."""
         total_s = os.times().children_user + os.times().children_system
         for process in self._processes:
             with contextlib.suppress(psutil.Error):
                 times = process.cpu_times()
                 total_s += times.user + times.system + times.children_user + times.children_system
-        return total_s
+                self._own_cpu_s[process] = times.user + times.system
+        for process in self._own_cpu_s.keys() - self._processes:
+            if not process.is_running():
+                self._ended_cpu_s += self._own_cpu_s.pop(process)
+        return max(total_s, self._ended_cpu_s + sum(self._own_cpu_s.values()))
 
     def _measure_memory(self, divides_shared_pages: bool) -> int:
         """Mapped files are reclaimable and do not count. Dividing the pages that forks share walks the page tables."""

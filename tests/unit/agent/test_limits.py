@@ -1,0 +1,34 @@
+"""The CPU limit of a process tree, with a clock that the test advances."""
+
+import subprocess
+import sys
+
+# Each worker uses 0.1 s of CPU time between two samples, which allow 0.06 s. All end before the second full scan.
+PROGRAM = """
+import contextlib, os, signal, time
+import psutil
+from runctl.agent.limits import LimitSampler
+from runctl.model.spec import LimitsSpec
+
+psutil.Process.send_signal = lambda process, signal_number: print(signal_number.name)
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+sampler = LimitSampler(LimitsSpec(cpus=0.6), 0)
+sampler.enforce_limits(0.1)
+reader, writer = os.pipe()
+for index in range(2, 10):
+    if (pid := os.fork()) == 0:
+        while time.process_time() < 0.1:
+            pass
+        os.write(writer, b"x")
+        signal.pause()
+    os.read(reader, 1)
+    sampler.enforce_limits(index / 10)
+    os.kill(pid, signal.SIGKILL)
+    with contextlib.suppress(ChildProcessError):
+        os.wait()
+"""
+
+
+def test_children_that_nobody_waits_for_count_toward_the_cpu_limit():
+    result = subprocess.run([sys.executable, "-c", PROGRAM], capture_output=True, text=True, check=True)
+    assert result.stdout.split()[-1:] == ["SIGSTOP"]
