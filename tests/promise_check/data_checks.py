@@ -207,6 +207,8 @@ def check_followers(record):
             yield f"the follower of slot={slot} stream={stream} received no data, a discontinuity or a corrupt fragment"
             continue
         rows = [row for block in blocks for row in block["fragments"]]
+        if any(later[2] < earlier[2] for earlier, later in pairwise(rows)):
+            yield f"the follower of slot={slot} stream={stream} received a decreasing epoch"
         # Two writers can save one tick, and a read without an end may show either's epoch. See `follower_epochs`.
         followed = {(*row[:2], *row[3:]) for row in rows}
         for label, log in iterate_logs(record):

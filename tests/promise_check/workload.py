@@ -108,8 +108,11 @@ class Workload:
                 client.get_json("/gaps", dump=dump["number"])
 
     def _follow_log(self, client, slot, stream):
+        epoch = 0
         while not self._reads_ended.wait(0.1):
-            call = read_log_page(client, slot, stream=stream, start_tick=self._follower_ticks[slot, stream], wait_s=1)
+            start_tick = self._follower_ticks[slot, stream]
+            call = read_log_page(client, slot, stream=stream, start_tick=start_tick, min_epoch=epoch, wait_s=1)
+            epoch = max([epoch, *(row[2] for block in call["response"] for row in block["fragments"])])
             if call["response"]:
                 self._follower_ticks[slot, stream] = call["response"][-1]["end_tick"]
 

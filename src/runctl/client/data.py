@@ -11,10 +11,10 @@ from pathlib import Path
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import DataSelection, ExportReport, LogPosition, ReadPlan, VerificationReport
 from runctl.client.base import LONG_OPERATION_TIMEOUT_S, ClientBase
-from runctl.model.blocks import Block, LogRange, SavedFragment, decode_blocks, iterate_records
+from runctl.model.blocks import Block, LogRange, SavedFragment, decode_blocks, iterate_records, raise_epochs
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_slots
-from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK
 
 logger = logging.getLogger(__name__)
@@ -149,12 +149,6 @@ class DataMethods(ClientBase):
 
 
 def _iterate_followed_records(blocks: Iterator[Block]) -> Iterator[SavedFragment | Gap]:
-    """Until a duplicated tick is committed, either writer's epoch may be shown for it, so the highest is kept here."""
-    epoch = Epoch(0)
+    epochs: dict[SlotId, int] = {}
     for block in blocks:
-        for record in iterate_records(block):
-            if isinstance(record, SavedFragment):
-                epoch = max(epoch, record.epoch)
-                yield record if record.epoch == epoch else record._replace(epoch=epoch)
-            else:
-                yield record
+        yield from iterate_records(raise_epochs(block, epochs))

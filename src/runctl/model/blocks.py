@@ -96,6 +96,28 @@ def iterate_corrupt_fragments(block: Block) -> Iterator[Tick]:
             yield Tick(start_tick)
 
 
+def raise_epochs(block: Block, min_epochs: dict[SlotId, int]) -> Block:
+    """Return `block` with no epoch below its slot's entry of `min_epochs`, and raise that entry to its last epoch.
+
+    While two writers' copies of a tick exist, one read can show the epoch of a copy that the next read does not use.
+    """
+    if not len(block.table):
+        return block
+    first_epoch, last_epoch = (
+        FRAGMENT_ROW.unpack_from(block.table.view, offset)[2] for offset in (0, len(block.table) - FRAGMENT_ROW.size)
+    )
+    # Epoch 0 marks fragments that come from a ring, and may never be saved.
+    if not first_epoch:
+        return block
+    min_epoch = min_epochs.get(block.slot, 0)
+    min_epochs[block.slot] = max(min_epoch, last_epoch)
+    if first_epoch >= min_epoch:
+        return block
+    rows = FRAGMENT_ROW.iter_unpack(block.table.view)
+    table = b"".join(FRAGMENT_ROW.pack(*row[:2], max(row[2], min_epoch), *row[3:]) for row in rows)
+    return replace(block, table=Blob(table))
+
+
 def iterate_records(block: Block) -> Iterator[SavedFragment | Gap]:
     if block.gap_reason is not None:
         yield Gap(block.start_tick, block.end_tick, block.gap_reason)

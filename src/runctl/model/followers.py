@@ -4,7 +4,7 @@ Invariant: each followed slot is in at least one checkpoint of its process, beca
 the checkpoint of the slot's assigned replica has it. Any of these positions is safe: an older one only repeats data.
 """
 
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
@@ -36,6 +36,8 @@ class Checkpoint(Struct, frozen=True):
     heartbeat_tick: Tick = MIN_TICK
     # `compute_version_digest` of the version that stored it. It is empty in a checkpoint of release 0.3.0 or earlier.
     version_digest: str = ""
+    # For each slot, the highest epoch of a fragment that has been processed.
+    slot_epochs: dict[SlotId, int] = {}
 
 
 class FollowerStatus(Struct, frozen=True):
@@ -67,6 +69,11 @@ def has_future_position(checkpoint: Checkpoint, present_tick: Tick, ignored_slot
         for slot, ranges in checkpoint.unread.items()
         if ranges and slot not in ignored_slots
     )
+
+
+def merge_slot_epochs(slots: Iterable[SlotId], sources: Sequence[Mapping[SlotId, int]]) -> dict[SlotId, int]:
+    """Return the highest epoch that `sources` have for each of `slots`, if they have any."""
+    return {slot: epoch for slot in slots if (epoch := max(source.get(slot, 0) for source in sources))}
 
 
 def assign_slots(slots: Iterable[SlotId], replica_count: int) -> dict[SlotId, int]:

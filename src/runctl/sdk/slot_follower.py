@@ -13,8 +13,8 @@ from typing import Any
 from runctl.api.errors import OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest
 from runctl.client.replicas import ReplicaMethods
-from runctl.model.blocks import Block, SavedFragment, iterate_records
-from runctl.model.followers import EMPTY_STATE, UnreadRanges
+from runctl.model.blocks import Block, SavedFragment, iterate_records, raise_epochs
+from runctl.model.followers import EMPTY_STATE, UnreadRanges, merge_slot_epochs
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import SlotId, StreamName
 from runctl.model.ticks import subtract_ranges
@@ -67,6 +67,7 @@ class SlotFollower:
         # The copy has its own preferred API server, which a checkpoint that tries them all in turn does not change.
         self._data_client = copy.copy(client)
         self._unread = checkpoint.unread
+        self._epochs = checkpoint.epochs
         self._clock_steps = ClockStepTracker(time.monotonic())
         self.state: dict[Any, Any] = decode_state(checkpoint.state)
 
@@ -86,7 +87,8 @@ class SlotFollower:
             encoded_state = encode_state(self.state)
             if self._save is None and (elapsed_s := time.monotonic() - save_time) >= interval_s:
                 interval_s = RECOVERY_CHECKPOINT_INTERVAL_S if elapsed_s > MIN_STALL_S else CHECKPOINT_INTERVAL_S
-                request = self._request.model_copy(update={"unread": dict(self._unread), "state": encoded_state})
+                update = {"unread": dict(self._unread), "epochs": dict(self._epochs), "state": encoded_state}
+                request = self._request.model_copy(update=update)
                 self._save, save_time = self._start_save(request), time.monotonic()
             has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES
             try:
@@ -105,7 +107,7 @@ class SlotFollower:
         batch: Batch = defaultdict(list)
         processed = self._clock_steps.record_blocks(self._unread, blocks, time.monotonic())
         for block in blocks:
-            batch[block.slot] += iterate_records(block)
+            batch[block.slot] += iterate_records(raise_epochs(block, self._epochs))
             self._unread[block.slot] = subtract_ranges(self._unread[block.slot], [(block.start_tick, block.end_tick)])
         for slot, (start_tick, end_tick) in processed.items():
             self._unread[slot] = subtract_ranges(self._unread[slot], [(start_tick, end_tick)])
@@ -133,6 +135,7 @@ class SlotFollower:
 
     def _adopt_checkpoint(self, checkpoint: CheckpointInfo) -> None:
         """Take the share of the slots that `checkpoint` lists, such that `state` still reflects each record once."""
+        self._epochs = merge_slot_epochs(checkpoint.unread, [self._epochs, checkpoint.epochs])
         start, self._provisional_start = self._provisional_start, None
         if start is None:
             self._unread = {slot: self._unread.get(slot, ranges) for slot, ranges in checkpoint.unread.items()}

@@ -10,6 +10,7 @@ from runctl.model.identifiers import SlotId, StreamName
 from runctl.model.ticks import TickRange
 
 MAX_STATE_LENGTH = 200_000
+MAX_EPOCH = 2**63 - 1
 
 
 def _check_order(ranges: list[TickRange]) -> list[TickRange]:
@@ -19,6 +20,8 @@ def _check_order(ranges: list[TickRange]) -> list[TickRange]:
 
 
 JsonUnreadRanges = dict[SlotId, Annotated[list[tuple[JsonTick, JsonTick]], AfterValidator(_check_order)]]
+# For each slot, the highest epoch that a follower has received.
+JsonEpochs = dict[SlotId, Annotated[int, Field(ge=0, le=MAX_EPOCH)]]
 
 
 class FollowRequest(RequestModel):
@@ -26,6 +29,7 @@ class FollowRequest(RequestModel):
     # Read the rings too. Their fragments have epoch 0, and may never be saved.
     live: bool = False
     unread: JsonUnreadRanges
+    epochs: JsonEpochs = {}
     wait_s: float = Field(default=0.0, ge=0, le=30)
 
 
@@ -37,6 +41,7 @@ class CheckpointRequest(RequestModel):
     stream: StreamName = "reduced"
     live: bool = False
     unread: JsonUnreadRanges = {}
+    epochs: JsonEpochs = {}
     state: str | None = Field(default=None, max_length=MAX_STATE_LENGTH)
 
 
@@ -45,6 +50,7 @@ class CheckpointInfo(ResponseModel):
 
     unread: JsonUnreadRanges
     state: str
+    epochs: JsonEpochs = {}
 
 
 class SlotShare(CheckpointInfo):

@@ -20,6 +20,7 @@ from runctl.api.schemas.data import (
     ReadPlan,
     VerificationReport,
 )
+from runctl.api.schemas.replicas import MAX_EPOCH
 from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import Viewer
 from runctl.api_server.blocks_response import BlocksResponse
@@ -39,7 +40,7 @@ from runctl.archive.source import (
 )
 from runctl.archive.verification import LogVerification, verify_log
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, iterate_records
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, iterate_records, raise_epochs
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
@@ -102,11 +103,13 @@ async def read_log(
     stream: StreamName = "reduced",
     wait_s: Annotated[float, Query(ge=0, le=30)] = 0,
     include_pending: bool = False,
+    min_epoch: Annotated[int, Query(ge=0, le=MAX_EPOCH)] = 0,
 ) -> Response:
     """Return a saved prefix of the range as blocks. The body is empty if nothing is saved within `wait_s`.
 
     `start_tick` must be on the grid, or the end of a block that an earlier request returned. With
     `include_pending`, a pending range at `start_tick` that has saved data after it is returned as one `pending` block.
+    A follower gives the last epoch that it has received as `min_epoch`, and gets no lower one.
     """
     _check_end_tick(context, end_tick)
     log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
@@ -122,7 +125,8 @@ async def read_log(
         pending = subtract_ranges(clip_ranges(log.layout.pending, start_tick, end_tick), log.unlocated_ranges)
         if pending and pending[0][0] == start_tick:
             blocks = [build_gap_block(slot, log_range.stream, Gap(*pending[0], GapReason.PENDING))]
-    return BlocksResponse(blocks)
+    epochs = {slot: min_epoch}
+    return BlocksResponse([raise_epochs(block, epochs) for block in blocks])
 
 
 @router.get("/data", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})

@@ -15,7 +15,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
 from runctl.archive.following import SavedBatch, iterate_readable_ranges
-from runctl.model.blocks import Block, LogRange
+from runctl.model.blocks import Block, LogRange, raise_epochs
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, to_seconds
 from runctl.transport.errors import TransportError
@@ -41,11 +41,12 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
     ]
     try:
         if request.live:
-            return BlocksResponse(await _read_live_blocks(context, unread, request.wait_s))
-        batch = await _read_saved_blocks(context, unread, request.wait_s)
+            batch = SavedBatch(await _read_live_blocks(context, unread, request.wait_s), is_partial=False)
+        else:
+            batch = await _read_saved_blocks(context, unread, request.wait_s)
     except TransportError as error:
         raise UnavailableError(str(error)) from error
-    response = BlocksResponse(batch.blocks)
+    response = BlocksResponse([raise_epochs(block, request.epochs) for block in batch.blocks])
     if batch.is_partial:
         response.headers[TRY_NEXT_HEADER] = "1"
     return response

@@ -16,7 +16,14 @@ from runctl.api_server.control_commands import fetch_present_tick
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction, compute_prefix_end
-from runctl.model.followers import EMPTY_STATE, Checkpoint, UnreadRanges, assign_slots, redistribute_slots
+from runctl.model.followers import (
+    EMPTY_STATE,
+    Checkpoint,
+    UnreadRanges,
+    assign_slots,
+    merge_slot_epochs,
+    redistribute_slots,
+)
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.processes import ReplicaRecord, compute_version_digest, find_process_modules
@@ -41,9 +48,11 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
         state = request.state or (old.state if old else EMPTY_STATE)
         is_starting = request.state is None and not request.unread
+        unread = (old.unread if old else {}) | request.unread
         new = Checkpoint(
             stream=Stream(request.stream),
-            unread=(old.unread if old else {}) | request.unread,
+            unread=unread,
+            slot_epochs=merge_slot_epochs(unread, [old.slot_epochs if old else {}, request.epochs]),
             state=state,
             is_live=request.live,
             epoch=replica.epoch,
@@ -55,6 +64,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         else:
             new, transaction = await _plan_handover(context, replica, assignment, new)
         reply.unread, reply.state = {slot: new.unread[slot] for slot in sorted(share)}, state
+        reply.epochs = new.slot_epochs
         return replace(transaction, compares={**transaction.compares, key: revision})
 
     await _commit_as_replica(context, principal, build_transaction)
@@ -76,10 +86,10 @@ async def get_slot_share(context: Context, principal: AnyRole, slots: str | None
 async def get_checkpoint(context: Context, _: Viewer, name: NormalizedName) -> CheckpointInfo:
     """Return the stored position and state of a replica that follows slots."""
     replica, _revision = await context.read_record(REPLICAS, name)
-    checkpoint = replica and (await context.read_record(CHECKPOINTS, replica.process.name, replica.index))[0]
+    checkpoint = (await context.read_record(CHECKPOINTS, replica.process.name, replica.index))[0] if replica else None
     if checkpoint is None:
         raise NotFoundError(f"process {name[:100]!r} has no checkpoint; `runctl status` lists the followers")
-    return CheckpointInfo.model_validate(checkpoint)
+    return CheckpointInfo(unread=checkpoint.unread, state=checkpoint.state, epochs=checkpoint.slot_epochs)
 
 
 @router.post("/replica/alarm")
@@ -157,6 +167,10 @@ async def _plan_handover(
         index: replace(checkpoint, unread=positions[index])
         for index, checkpoint in (old | {replica.index: reported}).items()
     }
+    all_epochs = [checkpoint.slot_epochs for checkpoint in new.values()]
+    new[replica.index] = replace(
+        new[replica.index], slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs)
+    )
     puts = {
         CHECKPOINTS.build_key(name, index): CHECKPOINTS.encode(checkpoint)
         for index, checkpoint in new.items()
