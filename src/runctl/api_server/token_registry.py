@@ -27,7 +27,13 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.model.formats import decode_versioned
-from runctl.node.credentials import CLUSTER_KEY_FILE, compute_token_digest, read_expert_digests, read_keys
+from runctl.node.credentials import (
+    CLUSTER_KEY_FILE,
+    compute_token_digest,
+    read_expert_digests,
+    read_keys,
+    read_pending_digests,
+)
 from runctl.node.files import write_file_atomically
 from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
 from runctl.node.signals import Signal
@@ -81,6 +87,7 @@ class TokenRegistry:
         self._keys = read_keys(credentials_directory / CLUSTER_KEY_FILE)
         initial_record = TokenRecord(name=INITIAL_TOKEN_NAME, role=Role.EXPERT, created_by="installer")
         self._initial_records = dict.fromkeys(read_expert_digests(credentials_directory), initial_record)
+        self.pending_digests = read_pending_digests(credentials_directory)
         self._records = self._initial_records
         # Tokens with a valid signature that etcd has lost. An outage must not make them valid again.
         self._forgotten_digests: set[str] = set()

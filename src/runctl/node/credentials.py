@@ -28,6 +28,7 @@ EXPERT_TOKEN_FILE = "expert.token"
 NEXT_EXPERT_TOKEN_FILE = "expert-next.token"
 # The digests of the installer's tokens that the API accepts, one per line. Servers get these instead of the tokens.
 EXPERT_DIGEST_FILE = "expert.digest"
+_PENDING_PREFIX = "pending "
 
 KEY_FILES = (CLUSTER_KEY_FILE, FRONTEND_KEY_FILE)
 # No daemon reads these, so they are not copied to the servers.
@@ -85,9 +86,19 @@ def compute_token_digest(token: str) -> str:
 
 def read_expert_digests(directory: Path) -> list[str]:
     if (directory / EXPERT_DIGEST_FILE).exists():
-        return (directory / EXPERT_DIGEST_FILE).read_text().split()
+        return [line.removeprefix(_PENDING_PREFIX) for line in _read_digest_lines(directory)]
     # A bundle of a release before 0.3.0 has the token itself.
     return [compute_token_digest(read_expert_token(directory))]
+
+
+def read_pending_digests(directory: Path) -> list[str]:
+    """Return the digest of the token that the phase `prepare` has created, until `activate` puts it in client.yaml."""
+    lines = _read_digest_lines(directory) if (directory / EXPERT_DIGEST_FILE).exists() else []
+    return [line.removeprefix(_PENDING_PREFIX) for line in lines if line.startswith(_PENDING_PREFIX)]
+
+
+def _read_digest_lines(directory: Path) -> list[str]:
+    return (directory / EXPERT_DIGEST_FILE).read_text().splitlines()
 
 
 def compute_credentials_id(directory: Path) -> str:
@@ -117,6 +128,7 @@ def rotate_credentials(directory: Path, spec: ClusterSpec, phase: RotationPhase)
         # It is missing if this phase was interrupted, or if a release before 0.3.0 applied `prepare`.
         if (directory / NEXT_EXPERT_TOKEN_FILE).exists():
             (directory / NEXT_EXPERT_TOKEN_FILE).replace(directory / EXPERT_TOKEN_FILE)
+        _write_digest_lines(directory, read_expert_digests(directory))
         _issue_identities(directory, (directory / NEXT_CA_IDENTITY_FILE).read_bytes(), spec)
         (directory / NEXT_CA_IDENTITY_FILE).replace(directory / CA_IDENTITY_FILE)
     else:
@@ -129,8 +141,13 @@ def _generate_token() -> bytes:
 
 
 def _write_digests(directory: Path, *token_files: str) -> None:
-    lines = (f"{compute_token_digest(read_expert_token(directory, name))}\n" for name in token_files)
-    write_file_atomically(directory / EXPERT_DIGEST_FILE, "".join(lines).encode())
+    prefixes = {NEXT_EXPERT_TOKEN_FILE: _PENDING_PREFIX}
+    lines = [prefixes.get(name, "") + compute_token_digest(read_expert_token(directory, name)) for name in token_files]
+    _write_digest_lines(directory, lines)
+
+
+def _write_digest_lines(directory: Path, lines: list[str]) -> None:
+    write_file_atomically(directory / EXPERT_DIGEST_FILE, "".join(f"{line}\n" for line in lines).encode())
 
 
 def _rotate_key_file(path: Path, phase: RotationPhase) -> None:

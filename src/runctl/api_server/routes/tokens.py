@@ -10,7 +10,7 @@ from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principa
 from runctl.api_server.auth import AnyRole, ConfirmedExpert, Expert
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
-from runctl.api_server.token_registry import TokenRegistry
+from runctl.api_server.token_registry import TokenPrincipal, TokenRegistry
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.node.credentials import compute_token_digest
 
@@ -72,19 +72,20 @@ async def revoke_token(context: Context, principal: Expert, request: RevokeToken
 
     async def decide_revocation() -> Decision[TokenInfo]:
         records, compares = await _read_tokens(context)
-        digests_by_name = {record.name: digest for digest, record in records.items() if not record.revoked_by}
-        if request.name not in digests_by_name:
-            raise NotFoundError.from_name("token", request.name, digests_by_name)
-        digest = digests_by_name[request.name]
-        # During a rotation, the installer's old and new tokens have the same name.
-        records |= {
-            key: replace(record, revoked_by=principal.name, revoked_time=time.time())
-            for key, record in records.items()
-            if record.name == request.name and not record.revoked_by
-        }
+        names = dict.fromkeys(record.name for record in records.values() if not record.revoked_by)
+        if request.name not in names:
+            raise NotFoundError.from_name("token", request.name, names)
+        # During a rotation, the installer's old and new tokens have the same name. The new one is spared while it is
+        # neither in client.yaml nor the caller's own, unless the old one has been revoked already.
+        digests = [key for key, record in records.items() if record.name == request.name and not record.revoked_by]
+        spared = set(context.get_service(TokenRegistry).pending_digests)
+        if isinstance(principal, TokenPrincipal):
+            spared.discard(principal.digest)
+        digests = [key for key in digests if key not in spared] or digests
+        records |= {key: replace(records[key], revoked_by=principal.name, revoked_time=time.time()) for key in digests}
         if not any(record.role == Role.EXPERT and not record.revoked_by for record in records.values()):
             raise CommandRefusedError(f"{request.name!r} is the last expert token; create another one first")
         puts = {TOKENS.build_key(): TOKENS.encode(records)}
-        return Decision(TokenInfo.model_validate(records[digest]), f"revoked token {request.name}", compares, puts)
+        return Decision(TokenInfo.model_validate(records[digests[-1]]), f"revoked token {request.name}", compares, puts)
 
     return await commit_command(context, principal, "token_revoked", request, TokenInfo, decide_revocation)
