@@ -86,7 +86,7 @@ MUTATIONS = {
         "F1:",
     ),
     "f2_failed_disk_answers": (
-        [(StorageService._build_fence_reply, "self.check_disk()", "")],
+        [(StorageService._build_fence_reply, "self.check_disk()", "pass")],
         test_fencing.test_fence_is_not_answered_if_the_sync_before_it_fails,
         None,
     ),
