@@ -6,7 +6,7 @@
 
 **Cause.** Only a staged file was checked for overlaps. A published one that the catalogue lacked was always added, because after a restore it may be the only copy.
 
-**Fix.** A published file that overlaps stored files stays out of the catalogue, and is deleted once protected files hold all its ticks. It is still added if it has trimmed
+**Fix.** A published file that overlaps stored files stays out of the catalogue. Deleting it [lost data](bug-returning-only-copy-deleted.md). It is still added if it has trimmed
 ticks that no usable file holds, since a duplicate is better than a loss. Duplicates that an earlier release catalogued stay; `release NAME` removes one.
 
 **Test.** `tests/unit/controller/test_archive_overlaps.py`.

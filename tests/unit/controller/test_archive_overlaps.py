@@ -14,7 +14,7 @@ RETURNED_FILE = build_file("returned.hdf5", 0, 150)
 
 
 @run_in_loop
-async def test_returned_file_is_deleted_once_protected_files_hold_all_its_ticks():
+async def test_returned_file_whose_ticks_other_files_hold_is_neither_listed_nor_deleted():
     surface, second_file = await create_surface_with_trimmed_file(), build_file("second.hdf5", 100, 200)
     await surface.report_copies(RETURNED_FILE, CopyState.PUBLISHED)
     await surface.report_copies(second_file, CopyState.PUBLISHED)
@@ -22,7 +22,8 @@ async def test_returned_file_is_deleted_once_protected_files_hold_all_its_ticks(
     assert await surface.read_stored_files() == [FILE, second_file]
     assert not surface.views[0].delete_names
     await surface.report_copies(second_file, CopyState.PUBLISHED, CopyState.PUBLISHED)
-    assert surface.views[0].delete_names == {RETURNED_FILE.name}
+    assert await surface.read_stored_files() == [FILE, second_file]
+    assert not surface.views[0].delete_names
 
 
 @run_in_loop

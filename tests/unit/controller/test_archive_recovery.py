@@ -52,3 +52,16 @@ async def test_file_that_returns_removes_its_ticks_from_a_loss_without_a_file():
     add_copies(surface, build_file("middle.hdf5", 40, 60))
     await recovery.reconcile_catalogue()
     assert [surface.losses.find_undecided_tick(0, Stream.RAW, tick) for tick in (0, 40)] == [0, 60]
+
+
+@run_in_loop
+async def test_catalogue_is_incomplete_while_one_archiver_is_silent():
+    surface = Surface()
+    recovery = await start_recovery(surface)
+    for view in surface.views:
+        view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
+    for is_current in (False, True):
+        surface.views[2].is_current = is_current
+        await recovery._releases.read_logs()
+        await recovery.reconcile_catalogue()
+        assert recovery.is_catalogue_complete == is_current

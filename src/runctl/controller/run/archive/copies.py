@@ -50,7 +50,7 @@ class CopyReconciler:
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
         self.at_risk_files: list[ArchiveFile] = []
-        # The published files that stay out of the catalogue, and on their disks until their replacements are protected.
+        # The published files that stay on their disks, but out of the catalogue while others hold their ticks.
         self._replaced_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
         trims.listeners.append(self._record_trim)
@@ -174,7 +174,8 @@ class CopyReconciler:
                 part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK)
                 for part in _iterate_uncovered_ranges(file, filterfalse(self.has_no_usable_copy, others))
             )
-            can_delete = is_replaced and not any(_iterate_uncovered_ranges(file, filter(self.is_protected, others)))
+            # The other files may have gap records where this one has fragments.
+            can_delete = False
         if not is_replaced:
             await self._catalogue.commit_files({name: file})
             return

@@ -81,9 +81,8 @@ class ArchiveRecovery:
         if self._needs_releases():
             await self._repeat_releases()
         await self._copies.reconcile_copies()
-        # A trimmed file had copies on `replica_count` archivers, so fewer silent ones do not hide it.
-        silent_limit = max(1, min(member_count, self._membership.spec.replica_count))
-        self._has_catalogued_files |= member_count - read_count < silent_limit
+        # One silent archiver may hold a file's last copy, if another has lost its disk.
+        self._has_catalogued_files |= read_count >= member_count
         if self._needs_releases() and read_count >= member_count:
             await self._withdraw_replaced_files()
         if self._view.get() is None or read_count == len(current):
