@@ -5,9 +5,9 @@ import pytest
 from runctl.controller.run.archive import tasks
 from runctl.controller.run.archive.copies import ABSENCE_TOLERANCE_S
 from runctl.model.archive import FileState
-from runctl.protocol.archive import CopyState
+from runctl.protocol.archive import CopyState, CopyTask
 from tests.support.storage_node import run_in_loop
-from tests.unit.controller.test_archive_copies import FILE, Surface
+from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
 
 
 @pytest.fixture(autouse=True)
@@ -81,3 +81,15 @@ async def test_unreachable_file_is_withdrawn_only_if_the_cells_confirm_its_ticks
     silence_archiver(surface.views[0], ABSENCE_TOLERANCE_S)
     await surface.report_copies(FILE)
     assert surface.catalogue.files[FILE.name].state is FileState.STORED
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+@run_in_loop
+async def test_failed_disk_gets_no_copy_beside_an_archiver_that_was_slow(is_busy):
+    surface = Surface()
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    surface.views[1].mark_slow()
+    if is_busy:
+        surface.views[1].set_task(CopyTask(build_file("other.hdf5", 100, 200), surface.views[0].member.node.address))
+    surface.views[2].report.error = "Input/output error"
+    assert assign_tasks(surface) == [False, True, False]

@@ -38,7 +38,7 @@ class TaskAssigner:
         now = asyncio.get_running_loop().time()
         self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
         idle = [view for view in self._pool.list_available_views() if not view.task]
-        idle.sort(key=lambda view: (view.is_slow, view.has_failed_recently, -view.free_bytes, view.member.node.name))
+        idle.sort(key=lambda view: (view.has_failed_recently, view.is_slow, -view.free_bytes, view.member.node.name))
         work: list[ArchiveFile | PlannedFile] = [*underreplicated_files, *self.planned_files] if idle else []
         at_risk_names = {file.name for file in at_risk_files}
         work.sort(key=lambda file: self._compute_sort_key(file, at_risk_names))
@@ -97,9 +97,14 @@ class TaskAssigner:
         racks = {view.member.node.server.rack for view in sources}
 
         def rank_target(view: ArchiverView) -> tuple[bool, bool, bool]:
-            return view.is_slow, view.has_failed_recently, view.member.node.server.rack in racks
+            return view.has_failed_recently, view.is_slow, view.member.node.server.rack in racks
 
         target = min(targets, key=rank_target)
+        # A failed disk is always idle. Its failures would count against the source, whose file would be withdrawn.
+        if target.has_failed_recently and not all(
+            view.has_failed_recently or view.is_task_overdue for view in candidates
+        ):
+            return None
         # A busy archiver in another rack is worth the wait, unless it is slow or failing.
         if target.member.node.server.rack in racks and not all(any(rank_target(view)) for view in candidates):
             return None
