@@ -15,5 +15,5 @@ complete catalogue. Extents without replicas were considered, and dropped becaus
 
 **Test.** `tests/cluster/store/test_archive_recovery.py::test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses`.
 
-**Cost.** After a recovery, real losses stay `pending` for a few more seconds, or for as long as `replica_count` archivers are
+**Cost.** After a recovery, real losses stay `pending` for a few more seconds, or for as long as an archiver is
 silent (not measured). `PlanArchive` has a new field with a default.
