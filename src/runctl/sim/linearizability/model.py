@@ -60,7 +60,7 @@ def _apply_command(run: LatestRun, operation: Operation, new_number: int) -> lis
             return [None]
         case Command.STOP:
             return [LatestRun(run.number, RunState.STOPPING)]
-        case Command.NEXT if run.state is not RunState.STOPPING:
+        case Command.NEXT if run.state is not RunState.STOPPING and not run.is_pause_deferred:
             return [LatestRun(new_number, RunState.RUNNING)]
         case Command.PAUSE if run.state is RunState.RUNNING:
             return [LatestRun(run.number, RunState.RUNNING, True)]
