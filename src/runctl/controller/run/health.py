@@ -33,9 +33,14 @@ class ServerHealth:
             for server in self._store.directives.draining_servers
             if server in self._membership.spec.servers_by_name and not self._list_drain_blockers(server)
         }
+        controllers = self._membership.list_members(NodeKind.CONTROLLER)
+        controlled_cells = {None, *(member.node.controlled_cell for member in controllers if member.is_alive)}
         failed_nodes: defaultdict[str, list[str]] = defaultdict(list)
         for kind in MONITORED_KINDS:
             for member in self._membership.list_members(kind):
+                # No rack is at fault if all controllers of a cell fail on live servers. `cell_unavailable` names them.
+                if member.node.controlled_cell not in controlled_cells and member.node.server.name in live_servers:
+                    continue
                 has_failed = not member.is_alive and self._membership.is_state_known(member)
                 if has_failed and member.node.server.name not in drained_servers:
                     failed_nodes[member.node.server.rack].append(member.node.name)
@@ -77,5 +82,6 @@ class ServerHealth:
 
         controllers = membership.list_members(NodeKind.CONTROLLER)
         alive_counts = Counter(member.node.controlled_cell for member in controllers if member.is_alive)
-        if any(alive_counts[cell] < 2 for cell in (None, *membership.spec.cell_ids)):
+        # A cell without any controller has the condition `cell_unavailable`.
+        if alive_counts[None] < 2 or any(alive_counts[cell] == 1 for cell in membership.spec.cell_ids):
             yield NodeKind.CONTROLLER, "no standby controller is up"
