@@ -10,7 +10,7 @@ the controller, which exceeds the console's 2.5 s, so the console took it for de
 each waited for its own timeout.
 
 **Fix:** A good headline becomes "Waiting for the status" once a request has waited for 1 s. The API server asks the controller
-while a slow read of etcd is still in progress. After a partial status, the console asks all other servers at once, for at most 1
+while a slow read of etcd is still in progress, and a request no longer queues behind a read that fails. After a partial status, the console asks all other servers at once, for at most 1
 s. The remedy of STALE also names the API servers. `controller_starved` did not appear after a cut of about 20 s on the old code,
 in one trial, so nothing was changed for it.
 

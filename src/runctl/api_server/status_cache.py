@@ -83,7 +83,10 @@ class StatusCache:
             if not control_fetch.done():
                 # If both sources have failed, one timeout after the other would outlast the console's request.
                 self._health_fetch.join_fetch()
-            await control_fetch
+                # An earlier read may still be in progress. If it fails, this request need not wait for its own.
+                await asyncio.shield(self._control_fetch.join_fetch())
+            if self._is_store_available:
+                await control_fetch
         if self._is_controller_available:
             age_s = asyncio.get_running_loop().time() - self._health_time
             if self._health_inputs != self._get_health_inputs():
