@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import shutil
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -216,6 +218,14 @@ def test_api_server_that_restarts_in_an_outage_delivers_its_end(api, webhook):
     api.start_controller()
     api.start_server("second")
     wait_until(lambda: webhook.accepted[2:] == [("controller_unavailable", "cleared")])
+
+
+def test_stored_outage_alarms_are_readable(api, webhook):
+    directory = api.directory / "second"
+    directory.mkdir()
+    shutil.copy(Path(__file__).parent / "samples/outage_alarms.json", directory / outage_alarm.STATE_FILE_NAME)
+    api.start_server("second")
+    wait_until(lambda: webhook.accepted == [("store_unavailable", "cleared")])
 
 
 def test_pruner_keeps_the_newest_events_and_command_results(api):
