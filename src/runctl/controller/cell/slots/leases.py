@@ -144,6 +144,8 @@ class LeaseReconciler:
                     self._work.add_item(self._reconcile_endangered_slots, None, WorkPriority.REPORTS)
                     await asyncio.sleep(self._get_check_interval())
         finally:
+            # The work queue ends with the term, and would drop the events of the latest moves.
+            self._moves.flush_events()
             self._has_term_ended = True
             self._slot_reconciled.notify()
 
