@@ -3,19 +3,21 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.controller.run.periodic_records import COMMIT_INTERVAL_S
 from runctl.controller.run.trends import SAMPLE_INTERVAL_S
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
 from runctl.model.identifiers import NodeKind
+from runctl.model.spec import FIRST_CELL, ServerSpec
 from runctl.model.ticks import to_seconds
 from runctl.runs.live_time_records import LIVE_TIME
-from tests.simulation.faults import cut_links, get_host, list_hosts, lose_store_quorum, pause_control_plane
+from tests.simulation.faults import cut_links, cut_power, get_host, list_hosts, lose_store_quorum, pause_control_plane
 from tests.simulation.health_checks import read_alarms, run_health_script
-from tests.simulation.scenario import hold_fault
+from tests.simulation.scenario import hold_fault, wait_until
 from tests.simulation.store import STORE_HOST
-from tests.simulation.virtual_cluster import CONTROLLER_KINDS
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, use_two_replicas
 
 
 def isolate_control_plane(cluster):
@@ -36,6 +38,33 @@ def test_isolated_control_plane_raises_one_alarm_and_none_for_a_rack():
         assert read_alarms(cluster)["controller_isolated"].cleared_time
 
     run_health_script(play_script)
+
+
+def add_storage_servers(spec):
+    spec = use_two_replicas(spec)
+    added = [
+        ServerSpec(name=f"t{index}", host=f"t{index}", site="site", rack=f"rack{index}", roles=(NodeKind.STORAGE,))
+        for index in range(4)
+    ]
+    return replace(spec, servers=(*spec.servers, *added))
+
+
+def test_power_loss_of_most_servers_raises_an_alarm_for_the_slots_without_capacity():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(4)
+        names = [*cluster.list_names(NodeKind.READOUT), *cluster.list_names(NodeKind.STORAGE)]
+        failed_names = [name for name in names if cluster.nodes[name].server.name not in ("r0", "s0", "s1")]
+        for _ in cut_power(cluster, failed_names):
+            await asyncio.sleep(20)
+            alarms = read_alarms(cluster)
+            assert alarms.keys() >= {"controller_isolated", "slots_no_capacity"}
+            [slot] = alarms["slots_no_capacity"].condition.slots
+            assert cluster.read_slot_record(slot).owner is None
+        await wait_until(lambda: read_alarms(cluster)["slots_no_capacity"].cleared_time, 40)
+        assert "data_lost/run/1" in read_alarms(cluster)
+
+    run_health_script(play_script, edit_spec=add_storage_servers)
 
 
 @pytest.mark.parametrize("fault", [pause_control_plane, lose_store_quorum])
@@ -73,6 +102,35 @@ def test_event_outlives_the_term_of_its_controller(cell):
         await asyncio.sleep(3)
         assert cluster.read_term(cell).node != name
         assert [event.kind for event in cluster.read_table(EVENTS).values()].count("decision") == 1
+
+    run_health_script(play_script)
+
+
+def end_term(cluster, name):
+    cluster.daemons[name]._abandon_term()
+
+
+def kill_controller(cluster, name):
+    cluster.kill_node(name)
+
+
+LOST_EVENT_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a controller that is killed loses the events that it has not yet stored"
+)
+
+
+@pytest.mark.parametrize("stop_controller", [end_term, pytest.param(kill_controller, marks=LOST_EVENT_MARK)])
+def test_move_is_logged_although_its_controller_stops_at_once(stop_controller):
+    async def play_script(cluster, _operator):
+        old_keys, owner = cluster.read_table(EVENTS).keys(), cluster.read_slot_record(1).owner
+        cluster.kill_node(owner.node)
+        while cluster.read_slot_record(1).owner == owner:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.05)
+        stop_controller(cluster, cluster.read_term(FIRST_CELL).node)
+        await asyncio.sleep(5)
+        events = [event for key, event in cluster.read_table(EVENTS).items() if key not in old_keys]
+        assert sum(event.kind == "slots_moved" and 1 in event.slots for event in events) == 1
 
     run_health_script(play_script)
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
-from runctl.model.alarms import ISOLATION_KEY, OUTAGE_KEYS, STARVATION_KEY
+from runctl.model.alarms import ISOLATION_KEY, NO_CAPACITY_KEY, OUTAGE_KEYS, STARVATION_KEY
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
@@ -14,10 +14,13 @@ STEP_NOTICE_S = 600.0
 
 
 def select_known_conditions(conditions: list[Condition]) -> list[Condition]:
-    """To a controller that is cut off, slots have no owner and data has no copy. It reports none of that."""
+    """To a controller that is cut off, slots have no owner and data has no copy. It reports none of that.
+
+    It does report the slots that it has left without an owner for lack of capacity, because it has committed that.
+    """
     if not any(condition.key == ISOLATION_KEY for condition in conditions):
         return conditions
-    return [condition for condition in conditions if condition.key in (ISOLATION_KEY, *OUTAGE_KEYS)]
+    return [condition for condition in conditions if condition.key in (ISOLATION_KEY, NO_CAPACITY_KEY, *OUTAGE_KEYS)]
 
 
 def list_controller_conditions(store: TermStore, membership: Membership) -> Iterator[Condition]:

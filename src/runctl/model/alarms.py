@@ -20,6 +20,7 @@ OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
 ISOLATION_KEY = "controller_isolated"
 STARVATION_KEY = "controller_starved"
 CELL_UNAVAILABLE_KEY = "cell_unavailable"
+NO_CAPACITY_KEY = "slots_no_capacity"
 # Each says why the active controller does not know the state of some servers.
 VISIBILITY_KEYS = (ISOLATION_KEY, STARVATION_KEY)
 CONSEQUENCE_KEYS = (
@@ -31,7 +32,7 @@ CONSEQUENCE_KEYS = (
     "archive_copy_unreachable",
 )
 # A failure in a rack can cause these too, but they keep their own alarms.
-SEPARATE_CONSEQUENCE_KEYS = ("slots_no_capacity", "slots_unowned", "storage_insufficient", "storage_unreadable")
+SEPARATE_CONSEQUENCE_KEYS = (NO_CAPACITY_KEY, "slots_unowned", "storage_insufficient", "storage_unreadable")
 
 
 class AlarmState(StrEnum):

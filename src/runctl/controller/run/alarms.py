@@ -17,6 +17,8 @@ from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.alarms import (
     CELL_UNAVAILABLE_KEY,
+    ISOLATION_KEY,
+    NO_CAPACITY_KEY,
     OUTAGE_KEYS,
     RACK_KEY_PREFIX,
     VISIBILITY_KEYS,
@@ -90,7 +92,7 @@ class AlarmReconciler:
             conditions = self._retain_raised_conditions(conditions)
         else:
             conditions = self._retain_unknown_cells(conditions)
-        for condition in self._list_loss_conditions():
+        for condition in (*self._list_loss_conditions(), *self._list_isolated_shortages()):
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
                 conditions[condition.key] = condition
@@ -105,6 +107,16 @@ class AlarmReconciler:
         summaries = self._cells.list_current_summaries().values()
         conditions = merge_conditions(condition for summary in summaries for condition in summary.loss_conditions)
         return [*(losses.build_condition() for losses in self._cells.join_losses().values()), *conditions]
+
+    def _list_isolated_shortages(self) -> list[Condition]:
+        """A loss is committed only when storage answers. If most servers lose power, only these report it meanwhile."""
+        return merge_conditions(
+            condition
+            for summary in self._cells.list_current_summaries().values()
+            if any(condition.key == ISOLATION_KEY for condition in summary.conditions)
+            for condition in summary.conditions
+            if condition.key == NO_CAPACITY_KEY
+        )
 
     def _retain_unknown_cells(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
         """A cell that cannot judge its servers raises no alarm about them, and its silence clears none."""

@@ -1,0 +1,18 @@
+# A power loss of most servers raised no alarm for the slots that it stopped
+
+**Found by:** an independent model tester who checked a record of requests.
+
+**Symptom:** 40 s after 8 of 14 servers had lost power, `controller_isolated` was the only alarm.
+
+**Cause:** A controller that hears a minority suppressed every other condition. Losses are exempt, but none is committed until
+storage answers the fences.
+
+**Fix:** `slots_no_capacity` is raised during an isolation too, with its slots. It states the controller's own committed decision,
+so it is true in a partition as well. The silent servers stay `unknown`, and `data_lost` waits for their return. That cannot be
+improved: the controller receives the same messages if they are only cut off and their writers go on saving, and both `down` and a
+loss would then be wrong.
+
+**Test:** `test_power_loss_of_most_servers_raises_an_alarm_for_the_slots_without_capacity` in
+`tests/simulation/test_control_plane_history.py`.
+
+**Cost:** A second critical alarm in a partition that leaves the controller with a writer and enough storage.
