@@ -304,8 +304,12 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
 
     def compute_dump_reserve(self, nodes: Iterable[NodeSpec]) -> int:
         """Return `dump_reserve_bytes` for the case that only `nodes` take data."""
-        dump_bytes = (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
-        return round(dump_bytes * compute_reserve_fraction([node.server.rack for node in nodes], self.replica_count))
+        fraction = compute_reserve_fraction([node.server.rack for node in nodes], self.replica_count)
+        return round(self.compute_dump_bytes() * fraction)
+
+    def compute_dump_bytes(self) -> float:
+        """Return the size of one copy of one dump, at the declared rates."""
+        return (self.dump.pretrigger_s + self.dump.duration_s) * sum(slot.dump_bytes_per_s for slot in self.slots)
 
     def compute_server_dump_reserve(self, server_name: str) -> int:
         """Return `dump_reserve_bytes` of the server's cell."""

@@ -5,6 +5,7 @@ It uses the evidence from which health is computed, but not health itself, which
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -75,14 +76,17 @@ class DumpReadiness:
             yield Finding(LiveState.SLOTS_UNAVAILABLE, format_slot_subject(lost_slots), start_tick, end_tick)
 
     def _list_storage_findings(self) -> Iterator[Finding]:
-        """Between runs no writer appends, so none notices that the disks would refuse a dump."""
-        racks = {
-            member.node.server.rack
-            for member in self._membership.list_members(NodeKind.STORAGE)
-            if member.is_serving_storage and member.storage_report
-            if member.storage_report.min_priority <= Priority.DUMP
-        }
-        if self._membership.spec.slots and len(racks) < self._membership.spec.replica_count:
+        """Between runs no writer appends, so none notices that the disks would refuse a dump, or fill up during it."""
+        spec, free_bytes_by_rack = self._membership.spec, Counter[str]()
+        for member in self._membership.list_members(NodeKind.STORAGE):
+            report = member.storage_report
+            if member.is_serving_storage and report and report.min_priority <= Priority.DUMP:
+                free_bytes_by_rack[member.node.server.rack] += report.free_bytes
+        # A rack holds at most one copy of each tick.
+        dump_bytes = round(spec.compute_dump_bytes())
+        usable_bytes = sum(min(free_bytes, dump_bytes) for free_bytes in free_bytes_by_rack.values())
+        has_room = len(free_bytes_by_rack) >= spec.replica_count and usable_bytes >= spec.replica_count * dump_bytes
+        if spec.slots and not has_room:
             yield Finding(LiveState.SLOTS_UNAVAILABLE, "storage")
 
 
