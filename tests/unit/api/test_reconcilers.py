@@ -73,7 +73,9 @@ def run_alarm_reconciler(api):
             membership = SimpleNamespace(spec=mirror.get_view(SPEC).get(), timing=timing, clock=MonotonicClock())
             membership.is_silence_conclusive = lambda: True
             store = TermStore(mirror, 1, "controller")
-            summary = SimpleNamespace(has_all_reports=True, is_silence_conclusive=True, conditions=[], loss_conditions=[])
+            summary = SimpleNamespace(
+                has_all_reports=True, is_silence_conclusive=True, conditions=[], loss_conditions=[]
+            )
             cells = SimpleNamespace(cell_ids=[0], list_current_summaries=lambda: {0: summary}, join_losses=dict)
             watchdog = SimpleNamespace(monitor_pass=contextlib.nullcontext)
             await alarms.AlarmReconciler(store, membership, cells, watchdog, lambda: api.conditions).run()
