@@ -1,6 +1,7 @@
 """How a process learns the cluster clock from a controller, active or not."""
 
-from runctl.model.identifiers import Address
+from runctl.model.identifiers import Address, SlotId
+from runctl.model.spec import NodeSpec
 from runctl.model.ticks import Tick
 from runctl.protocol.base import Message, Request
 from runctl.protocol.frontend import RingData
@@ -24,3 +25,18 @@ class PollFrontend(Request[RingData]):
     """To a readout process, which reads the clock of a front-end that the sender may not reach itself."""
 
     address: Address
+
+
+class WitnessList(Message):
+    generation: int
+    # None if the sender's witnesses are current.
+    nodes: list[NodeSpec] | None
+
+
+class GetWitnesses(Request[WitnessList]):
+    """To a cell's active controller: which readout processes `server` should ask to poll the front-end of `slot`."""
+
+    slot: SlotId
+    server: str
+    # That of the configuration from which the sender has its witnesses.
+    generation: int

@@ -11,6 +11,7 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.servers.storage_nodes import list_unreachable_nodes
 from runctl.controller.work_queue import WorkPriority
 from runctl.frontend.clock import DetectorClock
+from runctl.frontend.witnesses import build_witness_list
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.extents import Extent
 from runctl.model.gaps import Gap, GapReason
@@ -19,6 +20,7 @@ from runctl.model.leases import WriterRole
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import Tick, clip_ranges
 from runctl.node.shared_fetch import share_replies
+from runctl.protocol.clock import GetWitnesses
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import (
     GetLogLayouts,
@@ -56,6 +58,7 @@ class SlotQueries:
         router.add(GetSlots, share_replies(self._list_slots))
         router.add(GetLogLayouts, share_replies(self._list_log_layouts))
         router.add(GetLogProgress, share_replies(self._list_log_progress))
+        router.add(GetWitnesses, lambda _, request: build_witness_list(self._membership.cluster_spec, request))
 
     async def _wait_for_first_reports(self) -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""

@@ -1,0 +1,76 @@
+"""A loss's reason must not rest on outdated witnesses, on an outage at another time, or on an alert's delay."""
+
+import asyncio
+import dataclasses
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.etcd.keys import LOSSES
+from runctl.frontend.outages import OutageTracker
+from runctl.frontend.witnesses import FrontendWitnesses
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import to_ticks
+from runctl.readout import daemon
+from tests.simulation.faults import cut_links, list_hosts
+from tests.simulation.health_checks import run_health_script
+from tests.simulation.scenario import wait_until
+from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
+from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS
+
+
+def test_outage_is_frontend_down_although_the_witnesses_of_the_start_were_removed(monkeypatch):
+    def create_witnesses(context):
+        """Each process started in an earlier generation, whose other readout servers no longer exist."""
+        servers = [
+            replace(server, name=f"old-{server.name}", host=f"old-{server.host}")
+            if server.slot_capacity and server != context.node.server
+            else server
+            for server in context.spec.servers
+        ]
+        return FrontendWitnesses(
+            dataclasses.replace(context, spec=replace(context.spec, generation=0, servers=tuple(servers)))
+        )
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        for _ in cut_links(cluster, [FRONTEND.host], list_hosts(cluster)):
+            await asyncio.sleep(15)
+        await asyncio.sleep(10)
+        assert {gap.reason for gap in cluster.read_table(LOSSES).values()} == {"frontend_down"}
+
+    monkeypatch.setattr(daemon, "FrontendWitnesses", create_witnesses)
+    run_health_script(play_script)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="ticks that the cluster itself loses within 3 s of a front-end's outage are reported as frontend_down",
+)
+def test_tick_that_left_the_ring_before_an_outage_is_not_attributed_to_it():
+    tracker = OutageTracker()
+    tracker.record_evidence(to_ticks(100), GRID_TICKS, time=0.0)
+    start_tick, _ = tracker.find_range(now=0.0)
+    assert start_tick > to_ticks(98)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a delayed alert changes alert_late to ring_overrun in a settled dump, whose archive file keeps alert_late",
+)
+def test_reasons_of_a_dump_that_can_be_archived_are_final():
+    async def play_script(cluster, operator):
+        delayed_alert = operator.build_alert(3.9)
+        await asyncio.sleep(2)
+        await operator.send_alert(8.0, is_drill=True)
+        await wait_until(lambda: read_last_dump(cluster).is_settled, 30)
+        dump = read_last_dump(cluster)
+        settled_gaps = await list_dump_gaps(cluster, operator, dump, [Stream.RAW])
+        await operator.record_alert(delayed_alert)
+        await asyncio.sleep(5)
+        assert await list_dump_gaps(cluster, operator, dump, [Stream.RAW]) == settled_gaps
+
+    run_health_script(play_script)
