@@ -59,8 +59,10 @@ def test_power_loss_of_most_servers_raises_an_alarm_for_the_slots_without_capaci
             await asyncio.sleep(20)
             alarms = read_alarms(cluster)
             assert alarms.keys() >= {"controller_isolated", "slots_no_capacity"}
-            [slot] = alarms["slots_no_capacity"].condition.slots
-            assert cluster.read_slot_record(slot).owner is None
+            unowned_slots = tuple(slot for slot in cluster.spec.slots_by_id if not cluster.read_slot_record(slot).owner)
+            assert alarms["slots_no_capacity"].condition.slots == unowned_slots
+            conditions = cluster.get_active_term(None)._list_conditions()
+            assert {condition.key for condition in conditions} == {"controller_isolated", "slots_no_capacity"}
         await wait_until(lambda: read_alarms(cluster)["slots_no_capacity"].cleared_time, 40)
         assert "data_lost/run/1" in read_alarms(cluster)
 

@@ -92,7 +92,9 @@ class AlarmReconciler:
             conditions = self._retain_raised_conditions(conditions)
         else:
             conditions = self._retain_unknown_cells(conditions)
-        for condition in (*self._list_loss_conditions(), *self._list_isolated_shortages()):
+        if shortage := self._find_isolated_shortage(conditions.get(NO_CAPACITY_KEY)):
+            conditions[NO_CAPACITY_KEY] = shortage
+        for condition in self._list_loss_conditions():
             # Health knows of losses that are not committed yet.
             if not conditions.get(condition.key, condition).exceeds_condition(condition):
                 conditions[condition.key] = condition
@@ -108,15 +110,16 @@ class AlarmReconciler:
         conditions = merge_conditions(condition for summary in summaries for condition in summary.loss_conditions)
         return [*(losses.build_condition() for losses in self._cells.join_losses().values()), *conditions]
 
-    def _list_isolated_shortages(self) -> list[Condition]:
-        """A loss is committed only when storage answers. If most servers lose power, only these report it meanwhile."""
-        return merge_conditions(
-            condition
-            for summary in self._cells.list_current_summaries().values()
-            if any(condition.key == ISOLATION_KEY for condition in summary.conditions)
-            for condition in summary.conditions
-            if condition.key == NO_CAPACITY_KEY
-        )
+    def _find_isolated_shortage(self, retained: Condition | None) -> Condition | None:
+        """A loss is committed only when storage answers. If most servers lose power, only this reports it meanwhile."""
+        summaries = self._cells.list_current_summaries().values()
+        conditions = [condition for summary in summaries for condition in summary.conditions]
+        if not any(condition.key == ISOLATION_KEY for condition in conditions):
+            return None
+        # The alarm may have slots of a cell without a summary.
+        if retained and len(summaries) < len(self._cells.cell_ids):
+            conditions.insert(0, retained)
+        return next(iter(merge_conditions(item for item in conditions if item.key == NO_CAPACITY_KEY)), None)
 
     def _retain_unknown_cells(self, conditions: dict[str, Condition]) -> dict[str, Condition]:
         """A cell that cannot judge its servers raises no alarm about them, and its silence clears none."""

@@ -48,7 +48,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.frontend.clock import DetectorClock
-from runctl.model.alarms import ISOLATION_KEY
+from runctl.model.alarms import ISOLATION_KEY, NO_CAPACITY_KEY
 from runctl.model.health import Condition, merge_conditions
 from runctl.model.identifiers import NodeKind
 from runctl.node.context import NodeContext
@@ -176,10 +176,10 @@ class RunTerm(ActiveTerm):
         ]
 
     def _list_conditions(self) -> list[Condition]:
-        conditions = super()._list_conditions()
+        conditions, cell_conditions = super()._list_conditions(), list(self.cells.list_conditions())
         if any(condition.key == ISOLATION_KEY for condition in conditions):
-            return conditions
-        return merge_conditions([*self.cells.list_conditions(), *conditions])
+            cell_conditions = [condition for condition in cell_conditions if condition.key == NO_CAPACITY_KEY]
+        return merge_conditions([*cell_conditions, *conditions])
 
     async def _list_disks(self, *_: object) -> DiskStatusList:
         await self.cells.wait_for_summaries()
