@@ -9,9 +9,10 @@ deleted when the archiver returned. Two fixes of this release caused that togeth
 counted as the [replacement](bug-returning-disk-archives-ticks-twice.md) of the real one, because only tick ranges were compared.
 
 **Fix:** A recovery waits for every archiver that is not declared lost. A published file is never deleted because others cover its
-ticks.
+ticks. That was not enough: the unrequested ticks before the dump were archived
+meanwhile, and their file kept the real one out of the catalogue. So until the trims are known, a file with any further tick is catalogued.
 
-**Test:** `test_catalogue_is_incomplete_while_one_archiver_is_silent` and
+**Test:** `test_returned_file_with_further_ticks_is_catalogued_while_the_trims_are_unknown`, `test_catalogue_is_incomplete_while_one_archiver_is_silent` and
 `test_returned_file_whose_ticks_other_files_hold_is_neither_listed_nor_deleted`.
 
 **Cost:** After a recovery, forgotten ticks stay `pending` while any archiver is away. A replaced file keeps its disk space until an

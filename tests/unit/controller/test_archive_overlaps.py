@@ -51,3 +51,12 @@ async def test_file_is_kept_while_a_late_alert_can_reach_its_trailing_unrequeste
     await surface.report_copies(file, CopyState.PUBLISHED, CopyState.PUBLISHED)
     request = ReleaseArchiveFiles(FileSelection((file.name,)), "admin", "test")
     assert list((await surface.router.dispatch_message(None, request)).kept) == [file.name]
+
+
+@run_in_loop
+async def test_returned_file_with_further_ticks_is_catalogued_while_the_trims_are_unknown():
+    surface = Surface()
+    surface.reconciler.are_trims_known = False
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    await surface.report_copies(RETURNED_FILE, None, CopyState.PUBLISHED)
+    assert RETURNED_FILE in await surface.read_stored_files()

@@ -171,7 +171,7 @@ class CopyReconciler:
             # A disk can return with a file that was withdrawn and archived again while the disk was away.
             others = self._catalogue.list_overlapping_files(file)
             is_replaced = bool(others) and not any(
-                part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK)
+                not self.are_trims_known or part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK)
                 for part in _iterate_uncovered_ranges(file, filterfalse(self.has_no_usable_copy, others))
             )
             # The other files may have gap records where this one has fragments.
