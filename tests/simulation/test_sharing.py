@@ -109,7 +109,24 @@ async def cut_node_then_lose_rack(world, node_index=2):
 
 
 # The cut also hides an owner from the standby, which then saves that slot too. Without room, it would take turns.
-@pytest.mark.parametrize(("node_index", "slot_capacity"), [(0, 6), (2, 3)], ids=["preferred", "spare"])
+@pytest.mark.parametrize(
+    ("node_index", "slot_capacity"),
+    [
+        pytest.param(0, 6, id="preferred"),
+        pytest.param(2, 3, id="spare"),
+        pytest.param(
+            0,
+            3,
+            id="preferred_without_room",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a standby that uses its last room for a slot whose working owner it cannot hear "
+                "leaves another slot unsaved for 3 s after a rack's loss",
+            ),
+        ),
+    ],
+)
 def test_standby_avoids_a_node_that_it_cannot_reach(node_index, slot_capacity):
     script = partial(cut_node_then_lose_rack, node_index=node_index)
     record = record_dump(replace(SMALL, offered_bytes_per_s=30e6, slot_capacity=slot_capacity), script)
