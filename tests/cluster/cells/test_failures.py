@@ -21,7 +21,10 @@ PARTITIONS = [{"name": "a", "modules": ["m1"]}, {"name": "b", "modules": ["m2"]}
 
 
 def test_row_with_all_active_controllers_is_lost_in_a_dump(start_cluster):
-    cluster = start_cluster(build_two_cell_config())
+    check_row_loss_in_dump(start_cluster(build_two_cell_config()))
+
+
+def check_row_loss_in_dump(cluster):
     target = f"row/{colocate_active_controllers(cluster).row}"
     initial_slots, servers = start_capturing(cluster), select_servers(cluster.spec, target)
     orphans, controllers = list_owned_slots(initial_slots, servers), wait_for_active_controllers(cluster)
@@ -78,7 +81,11 @@ def test_cell_without_a_controller_is_degraded_and_does_not_stop_the_other_parti
 
 
 def test_declare_lost_records_losses_only_in_the_cell_of_the_disks(start_cluster):
-    cluster = start_cluster(build_two_cell_config({"ring_depth_s": 6, "dump.pretrigger_s": 1}, archiver_count=0))
+    config = build_two_cell_config({"ring_depth_s": 6, "dump.pretrigger_s": 1}, archiver_count=0)
+    check_declared_losses(start_cluster(config))
+
+
+def check_declared_losses(cluster):
     client = cluster.client
     run = client.start_run()
     # The start of the run must have left the ring, or the new owner would read it again.
