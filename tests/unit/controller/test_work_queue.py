@@ -114,3 +114,21 @@ def test_query_waits_for_a_lasting_backlog_once_and_not_once_per_key():
         assert len(worker.keys) <= backlog_size + 5 * (key_count + 1)
 
     run_with_worker(play_script)
+
+
+def test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs():
+    key_count = 50
+
+    async def play_script(worker, queue):
+        def repeat_key(key):
+            worker.handle_key(key)
+            if len(worker.keys) < 10_000:
+                queue.add_item(repeat_key, key, WorkPriority.LEASES)
+
+        queue.add_item(repeat_key, 0, WorkPriority.LEASES)
+        for key in range(1000):
+            queue.add_item(worker.handle_key, key, WorkPriority.REPAIR)
+        await queue.map_keys(worker.handle_key, range(key_count), WorkPriority.QUERIES)
+        assert len(worker.keys) <= 5 * key_count
+
+    run_with_worker(play_script)

@@ -1,0 +1,19 @@
+# Reads of `/slots` hung after the loss of a rack or row
+
+**Found by:** model testers on `lab` and on `two-cells` (`real-cells.md`).
+
+**Symptom:** A client got no answer for 12 and 22 s on `lab`. On `two-cells` with 4 cores, a row's loss in a dump delayed a single
+polling client by 6.3 s, and showed a whole cell as `unknown`. With 40 clients, all 40 got an error once.
+
+**Cause:** Leases used the work queue's whole budget for priorities for many seconds. A query then ran only in the 1 ms for the
+oldest items, behind all earlier work, and exceeded its timeout of 2 s.
+
+**Fix:** Queries have 2 ms of their own in each iteration. In one trial, the single client's slowest read then took 0.57 s. `lab`
+was not run again. Sharing one fetch among an API server's clients was tried as well and left out, because it doubles the wait for
+a cell without a controller.
+
+**Test:** `tests/unit/controller/test_work_queue.py::test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs`.
+`tests/lab/test_two_cells.py` runs the two tests on 752 slots again that had been moved to 24 after they failed. The one failure
+in which `storage_unreadable` never appeared did not recur, and remains unexplained.
+
+**Cost:** While queries are queued, other work gets 9 of every 11 ms. The effect on a failover's duration was not measured.
