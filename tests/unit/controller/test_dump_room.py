@@ -1,12 +1,9 @@
 from types import SimpleNamespace
 
-import pytest
-
 from runctl.controller.cell.dump_readiness import DumpReadiness
 from runctl.protocol.storage import Priority
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="live time counts disks without room for a dump as live")
 def test_disks_that_would_only_begin_a_dump_are_dead_time():
     report = SimpleNamespace(min_priority=Priority.DUMP, free_bytes=10**8, dump_reserve_bytes=10**12)
     members = [
@@ -15,5 +12,6 @@ def test_disks_that_would_only_begin_a_dump_are_dead_time():
         )
         for rack in ("r1", "r2", "r3")
     ]
-    membership = SimpleNamespace(spec=SimpleNamespace(slots=[0], replica_count=2), list_members=lambda _: members)
+    spec = SimpleNamespace(slots=[0], replica_count=2, compute_dump_bytes=lambda: 5 * 10**11)
+    membership = SimpleNamespace(spec=spec, list_members=lambda _: members)
     assert list(DumpReadiness._list_storage_findings(SimpleNamespace(_membership=membership)))
