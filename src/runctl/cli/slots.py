@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from runctl.api.schemas.slots import MoveResult, SlotInfo
+from runctl.api.schemas.slots import MoveResult, ServerInfo, SlotInfo
 from runctl.api.targets import parse_slots_argument
 from runctl.cli.events import EVENT_COLUMNS
 from runctl.cli.options import RequestIdOption, create_client
@@ -19,7 +19,8 @@ def _format_rate(slot: SlotInfo) -> str:
 
 def list_servers() -> None:
     """List the servers."""
-    columns = ["name", "site", "rack", "state", "slot_count", "slot_capacity", "roles"]
+    slot_count: Column[ServerInfo] = "slot_count", lambda row: row.slot_count if row.is_slot_count_known else "unknown"
+    columns: list[Column[ServerInfo]] = ["name", "site", "rack", "state", slot_count, "slot_capacity", "roles"]
     print_table(create_client().list_servers(), columns)
 
 

@@ -88,8 +88,9 @@ class ServerStatus(Struct, kw_only=True):
     roles: list[str]
     state: ServerState
     slot_capacity: int
-    # None while the server's cell has no current summary.
-    slot_count: int | None
+    slot_count: int
+    # False while the server's cell has no current summary.
+    is_slot_count_known: bool = True
     is_rebalance_target: bool = False
 
 

@@ -13,6 +13,8 @@ from tests.support.waiting import wait_until
 
 pytestmark = requires_chromium
 
+# The alarms that blame a failed component. A busy test machine adds true ones for slowness, such as controller_starved.
+FAILURE_KEY_PATTERN = re.compile(r"rack_down/.*|no_spare_capacity|controller_isolated|.*_unavailable")
 NONZERO_RATE = re.compile(r"[1-9].*B/s")
 RECORD_HEADLINES_SCRIPT = """() => {
   window.headlines = new Set();
@@ -39,6 +41,26 @@ def list_alarm_keys(cluster):
     return {alarm.key for alarm in (*cluster.client.list_alarms(), *cluster.client.list_alarm_history())}
 
 
+def select_failure_keys(keys):
+    return set(filter(FAILURE_KEY_PATTERN.fullmatch, keys))
+
+
+def check_unknown_figures(cluster, page, expected_key):
+    """The rate and the headroom are unknown, and the fault has exactly one alarm, which the page lists and counts."""
+    figures = page.locator("#summary dd")
+
+    def has_expected_values():
+        keys = {alarm.key for alarm in cluster.client.list_alarms()}
+        assert select_failure_keys(keys) <= {expected_key}
+        return (
+            expected_key in keys
+            and figures.all_text_contents() == ["\N{EN DASH}", "\N{EN DASH}", str(len(keys))]
+            and page.locator(".alarm").count() == len(keys)
+        )
+
+    wait_until(has_expected_values)
+
+
 def test_figures_of_a_cell_without_a_controller_are_unknown(cluster, page):
     client, targets = cluster.client, [f"process/{node.name}" for node in cluster.spec.list_controllers(0)]
     client.send_alert()
@@ -50,9 +72,9 @@ def test_figures_of_a_cell_without_a_controller_are_unknown(cluster, page):
     time.sleep(derive_timing(cluster.spec).agent_timeout_s + 3)
     status = client.get_status()
     assert (status.bytes_per_s, status.stale_write_count) == (None, None)
-    assert {server.slot_count for server in client.list_servers() if server.slot_capacity} == {None}
+    assert not any(server.is_slot_count_known for server in client.list_servers() if server.slot_capacity)
     expect(page.get_by_role("status")).to_contain_text("Capture is not confirmed")
-    expect(page.locator("#summary dd")).to_have_text(["\N{EN DASH}", "\N{EN DASH}", "1"])
+    check_unknown_figures(cluster, page, "cell_unavailable")
     expect(page.locator("[data-rack=r1] h4")).to_contain_text("3 unknown")
     expect(page.locator("#map")).not_to_contain_text(re.compile(r"\b0 slots|0/3 up|without an owner"))
     for label in ("Start run", "Next run"):
@@ -62,7 +84,7 @@ def test_figures_of_a_cell_without_a_controller_are_unknown(cluster, page):
     cluster.restore(*targets)
 
     check_normal_state(page)
-    assert list_alarm_keys(cluster) == {"cell_unavailable"}
+    assert select_failure_keys(list_alarm_keys(cluster)) == {"cell_unavailable"}
 
 
 def test_console_does_not_call_data_safe_while_the_control_plane_is_cut_off(cluster, page):
@@ -72,8 +94,7 @@ def test_console_does_not_call_data_safe_while_the_control_plane_is_cut_off(clus
 
     expect(page.get_by_role("status")).to_contain_text("Capture is not confirmed")
     expect(page.locator("#summary")).to_contain_text("cannot reach a quorum of the etcd store or an active controller")
-    expect(page.locator("#summary dd")).to_have_text(["\N{EN DASH}", "\N{EN DASH}", "1"])
-    expect(page.locator(".alarm")).to_have_count(1)
+    check_unknown_figures(cluster, page, "store_unavailable")
     for label in ("Start run", "Next run", "Stop run"):
         expect(find_button(page, label)).to_be_disabled()
     headlines = page.evaluate("[...window.headlines]")

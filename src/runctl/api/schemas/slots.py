@@ -18,8 +18,9 @@ class ServerInfo(ResponseModel):
     roles: list[str]
     state: str
     slot_capacity: int
-    # Null while the server's cell has no active controller.
-    slot_count: int | None
+    slot_count: int
+    # False while the server's cell has no active controller. Earlier clients cannot read a null `slot_count`.
+    is_slot_count_known: bool = True
     # It is ready and has no slot, although it is cabled to one whose server has several.
     is_rebalance_target: bool = False
 

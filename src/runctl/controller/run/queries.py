@@ -72,9 +72,8 @@ class ServerQueries:
         servers = [self._describe_server(server, server.name in live_servers) for server in spec.servers]
         summaries = self._cells.list_current_summaries()
         for server in servers:
-            if server.slot_count is not None:
-                server.slot_count += sum(cell.borrowed_slot_counts.get(server.name, 0) for cell in summaries.values())
-        busy_servers = {server.name for server in servers if (server.slot_count or 0) > 1}
+            server.slot_count += sum(cell.borrowed_slot_counts.get(server.name, 0) for cell in summaries.values())
+        busy_servers = {server.name for server in servers if server.slot_count > 1}
         # A server can take slots from another of its cell if some front-end is cabled to both.
         cablings = set(spec.cabled_servers.values())
         if len(spec.cabled_servers) < len(spec.slots):
@@ -117,5 +116,6 @@ class ServerQueries:
             roles=list(server.roles),
             state=state,
             slot_capacity=server.slot_capacity,
-            slot_count=slot_count if len(readout_states) == len(readouts) else None,
+            slot_count=slot_count,
+            is_slot_count_known=len(readout_states) == len(readouts),
         )

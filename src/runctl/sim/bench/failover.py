@@ -146,7 +146,7 @@ def _list_fullest_targets(experiment: Experiment, scope: str, names: Collection[
     slot_counts: Counter[str] = Counter()
     for server in experiment.client.list_servers():
         if (name := getattr(server, scope)) and (names is None or name in names):
-            slot_counts[f"{scope}/{name}"] += server.slot_count or 0
+            slot_counts[f"{scope}/{name}"] += server.slot_count
     if not slot_counts:
         raise BadInputError(f"the profile {experiment.spec.name} has no suitable {scope}; choose another --profile")
     return [target for target, count in slot_counts.items() if count == max(slot_counts.values())]

@@ -15,7 +15,9 @@ import { ProcessList } from "./processes.js";
 
 const COLUMNS = [
   { name: "name", width: 1.3, render: (server) => renderLink("servers", server.name) },
-  ...["state", "site", "row", "rack", "slot_count", { name: "slot_capacity", width: 1.2 }],
+  ...["state", "site", "row", "rack"],
+  { name: "slot_count", render: (server) => (server.is_slot_count_known ? String(server.slot_count) : "unknown") },
+  { name: "slot_capacity", width: 1.2 },
   { name: "roles", width: 3 },
 ];
 const DRAIN_DESCRIPTIONS = {

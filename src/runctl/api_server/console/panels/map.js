@@ -25,9 +25,9 @@ const excludedSlotsText = computed(() => JSON.stringify(status.value?.excluded ?
 export const excludedSlots = computed(() => new Set(JSON.parse(excludedSlotsText.value)));
 
 const getServerSeverity = (server) => SERVER_SEVERITIES[server.state] ?? "warning";
-const formatSlotCount = (count) => (count === null ? "slot count unknown" : formatCount(count, "slot"));
-const describeServer = ({ name, state, slot_count: slotCount, roles }) =>
-  [`${name}: ${state}`, formatSlotCount(slotCount), ...roles].join(", ");
+const formatSlotCount = (count, isKnown) => (isKnown ? formatCount(count, "slot") : "slot count unknown");
+const describeServer = ({ name, state, slot_count: slotCount, is_slot_count_known: isKnown, roles }) =>
+  [`${name}: ${state}`, formatSlotCount(slotCount, isKnown), ...roles].join(", ");
 
 function classifySlot(slot) {
   if (excludedSlots.value.has(slot.slot)) return "excluded";
@@ -97,8 +97,8 @@ function renderSite([name, servers], renderServers) {
   const [slotCount, capacity] = ["slot_count", "slot_capacity"].map((field) =>
     sumValues(servers.map((row) => row[field])),
   );
-  const isKnown = servers.every((server) => server.slot_count !== null);
-  const usage = capacity ? ` · ${formatSlotCount(isKnown ? slotCount : null)}, with capacity for ${capacity}` : "";
+  const isKnown = servers.every((server) => server.is_slot_count_known);
+  const usage = capacity ? ` · ${formatSlotCount(slotCount, isKnown)}, with capacity for ${capacity}` : "";
   return html`
     <h3 class="muted">${name} · ${formatCount(servers.length, "server")}${usage}</h3>
     <div class=${capacity ? "racks" : "racks without-slots"}>
