@@ -9,10 +9,17 @@ with uneven rates needed two or three loans.
 limit. The borrower placed them differently, so fast slots did not fit, and unused room had to be returned and lent again.
 
 **Fix:** A share of a server without a limit has none either. On other servers, the lender adds spare bandwidth, up to the rate of
-the fastest requested slot. A lender with hardly any spare bandwidth can still need several rounds. The tester saw two further
-faults once each, whose causes are not established: `storage_full` for 7 s after a storage loan, and `slots_no_capacity` for 7 s
-in a `restart cluster` with a loan.
+the fastest requested slot. A lender with hardly any spare bandwidth can still need several rounds.
 
 **Test:** `tests/simulation/test_loan_forecasts.py::test_slots_with_uneven_rates_fit_their_first_loan`
 
 **Cost:** The lender lacks the added bandwidth until it has been unused for 3 s.
+
+## Related faults that remain
+
+- `restart cluster` with a loan left slots without capacity for up to 7 s. In one later trial on `two-cells`, that recurred for 1.3 s. The
+  restart first moves a rack's slots, a move never borrows, and the owners then restart with their slots.
+  `test_move_before_a_rolling_restart_uses_the_room_of_another_cell` is expected to fail.
+- After a row's loss, five full disks and controller faults, one dump lost 19 slot-s as `storage_full` beside the lender's empty disks. One
+  trial on `two-cells` without the controller faults lost nothing, although `slots_storage_full` lasted for 5 s after the loan. The cause
+  is not established.

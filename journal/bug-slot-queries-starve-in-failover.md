@@ -11,6 +11,8 @@ oldest items, behind all earlier work, and exceeded its timeout of 2 s.
 **Fix:** Queries have 2 ms of their own in each iteration. In one trial, the single client's slowest read then took 0.57 s. `lab`
 was not run again. Sharing one fetch among an API server's clients was tried as well and left out, because it doubles the wait for
 a cell without a controller.
+Without it, the slowest read of 40 clients took 3.1 s instead of 7.0 s, and none failed. In that trial the row also had a cell's active
+controller, and some replies in the first 6 s still showed one cell as `unknown`.
 
 **Test:** `tests/unit/controller/test_work_queue.py::test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs`.
 `tests/lab/test_two_cells.py` runs the two tests on 752 slots again that had been moved to 24 after they failed. The one failure

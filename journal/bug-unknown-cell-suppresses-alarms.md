@@ -12,5 +12,7 @@ alarm that cells share shrinks and can grow again. An alarm of a whole cell that
 `storage_insufficient`, is retained if the unknown cell has one of its modules.
 
 **Test:** `tests/simulation/test_unused_cell.py::test_alarm_of_another_cell_clears_and_recurs`
+The tester's script stopped in its set-up, because the cell reported `storage_insufficient` and not `controller_isolated` in three power
+losses. It passed with the cell's controllers paused instead.
 
 **Cost:** One pass over the slots and daemons in each poll while a cell is unknown. Not measured.
