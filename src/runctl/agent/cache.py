@@ -121,7 +121,9 @@ class AgentCache:
             stored = decode_versioned(content, CacheRecord, FORMAT_VERSION, self._path)
         except FileNotFoundError:
             return None
-        except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError) as error:
+        except PermissionError:
+            raise
+        except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
             logger.error("ignoring the damaged file %s, which the controller will refill: %s", self._path, error)
             return None
         if (stored.cluster_name, stored.server_name) != (self.record.cluster_name, self.record.server_name):

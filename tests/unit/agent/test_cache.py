@@ -1,7 +1,9 @@
 import asyncio
+import errno
 import gzip
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -61,3 +63,9 @@ def test_a_newer_format_is_refused(tmp_path):
     (tmp_path / FILE_NAME).write_bytes(gzip.compress(b'{"format_version": 2}'))
     with pytest.raises(UnsupportedFormatError, match=r"format_version=2.*upgrade runctl"):
         open_cache(tmp_path)
+
+
+def test_read_error_counts_as_damage_and_does_not_end_the_agent(tmp_path, monkeypatch):
+    write_cache(tmp_path)
+    monkeypatch.setattr(Path, "read_bytes", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    assert open_cache(tmp_path).spec == BOOTSTRAP_SPEC
