@@ -7,8 +7,10 @@ from hypothesis import strategies as st
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnauthenticatedError
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest
 from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.etcd.store import Transaction
-from runctl.model.followers import assign_slots, redistribute_slots
+from runctl.model.followers import Checkpoint, assign_slots, redistribute_slots
+from runctl.model.identifiers import Stream
 from runctl.model.processes import ReplicaRecord
 from runctl.model.ticks import MAX_TICK
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
@@ -71,3 +73,10 @@ def test_slot_that_was_added_while_the_follower_was_down_starts_at_its_checkpoin
     stored = {0: {0: [(100, MAX_TICK)], 7: [(5, MAX_TICK)]}}
     positions = redistribute_slots(stored, assign_slots([0, 1], 1), 0, stored[0], initial_tick=900)
     assert positions == {0: {0: [(100, MAX_TICK)], 1: [(100, MAX_TICK)]}}
+
+
+def test_handover_from_many_large_checkpoints_fits_in_a_transaction(api):
+    value = CHECKPOINTS.encode(Checkpoint(Stream.REDUCED, POSITION, f'"{199_000 * "x"}"'))
+    for index in range(2, 50):
+        api.run_coroutine(api.store.commit(Transaction({}, {CHECKPOINTS.build_key("dqm", index): value})))
+    assert place_replica(api, 1).save_checkpoint(CheckpointRequest()).unread == POSITION

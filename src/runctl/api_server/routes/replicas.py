@@ -15,7 +15,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
-from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction, compute_prefix_end
+from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
 from runctl.model.followers import (
     EMPTY_STATE,
     Checkpoint,
@@ -171,11 +171,11 @@ async def _plan_handover(
     new[replica.index] = replace(
         new[replica.index], slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs)
     )
-    puts = {
-        CHECKPOINTS.build_key(name, index): CHECKPOINTS.encode(checkpoint)
-        for index, checkpoint in new.items()
-        if checkpoint != old.get(index)
-    }
+    puts: dict[str, bytes] = {}
+    # A checkpoint that does not fit keeps its slots until a later handover. Removed replicas store none, so go first.
+    for index in sorted(new, key=lambda index: (index != replica.index, -index)):
+        if new[index] != old.get(index) and sum(map(len, puts.values())) < MAX_TRANSACTION_BYTES // 2:
+            puts[CHECKPOINTS.build_key(name, index)] = CHECKPOINTS.encode(new[index])
     # A slot is dropped because another checkpoint has it, so that one must not change meanwhile either.
     dropped_slots = {slot for index in stored for slot in stored[index].keys() - positions[index].keys()}
     keys = {*puts, *(CHECKPOINTS.build_key(name, assignment[slot]) for slot in dropped_slots & assignment.keys())}
