@@ -24,6 +24,8 @@ class CheckRunner:
     working_directory: Path
     environment: dict[str, str]
     fork_server: ForkServer
+    # The kernel accepts connections for a hung process too, but only a running one closes them after the client has.
+    awaits_close: bool = False
 
     async def wait_for_success(self) -> None:
         interval_s = FIRST_RETRY_INTERVAL_S
@@ -48,8 +50,11 @@ class CheckRunner:
                     return await self._run_command()
                 if isinstance(port, str):
                     port = int(self.environment[format_port_variable(port)])
-                _, writer = await asyncio.open_connection(self.host, port)
-                writer.close()
+                reader, writer = await asyncio.open_connection(self.host, port)
+                with contextlib.closing(writer):
+                    if self.awaits_close:
+                        writer.write_eof()
+                        await reader.read()
                 return None
         except TimeoutError:
             return f"exceeded timeout_s={self.check.timeout_s:g}"

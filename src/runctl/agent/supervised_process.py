@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import os
 import signal
@@ -44,6 +45,7 @@ STABLE_UPTIME_S = 10.0
 RECOVERED_UPTIME_S = 1.0
 # These daemons do not register with the controllers, so an open port shows that they have started.
 PORT_CHECKED_KINDS = (NodeKind.API, NodeKind.CONTROLLER)
+API_CHECK = CheckSpec(interval_s=1.0, timeout_s=2.0, failure_threshold=2)
 
 
 @dataclass(frozen=True)
@@ -75,6 +77,7 @@ class SupervisedProcess:
         self._restart_count = adopted.restart_count if adopted else 0
         self._consecutive_failure_count = 0
         self._has_launch_failed = False
+        self._is_unresponsive = False
         self._last_error = ""
         self._removed = Signal()
         context.ports.ports_by_replica[identity.name] = adopted.ports if adopted else {}
@@ -95,6 +98,7 @@ class SupervisedProcess:
             epoch=replica.epoch if replica else None,
             run_state=status.run_state if status else None,
             ports=status.ports if status else {},
+            is_unresponsive=self._is_unresponsive,
             has_launch_failed=self._has_launch_failed,
         )
 
@@ -141,6 +145,7 @@ class SupervisedProcess:
                 has_failed, self._has_launch_failed, self._status = True, True, None
                 self._record_failure(f"could not be launched: {error}")
             self._monitor = self._status = None
+            self._is_unresponsive = False
             if self.is_removed:
                 return
             if not has_failed or self._loop.time() - start_time >= STABLE_UPTIME_S:
@@ -163,7 +168,7 @@ class SupervisedProcess:
             return ProcessState.STARTING
         if self._status.is_terminating:
             return ProcessState.FAILED if self._status.has_failed else ProcessState.STOPPING
-        return ProcessState.RUNNING if self._is_ready else ProcessState.STARTING
+        return ProcessState.RUNNING if self._is_ready and not self._is_unresponsive else ProcessState.STARTING
 
     async def _connect_monitor(self) -> MonitorClient:
         context = self._context
@@ -287,6 +292,8 @@ class SupervisedProcess:
                     self._set_ready(True)
                 if replica:
                     group.create_task(self._track_readiness(readiness))
+            if self.identity.kind is NodeKind.API:
+                group.create_task(self._track_responsiveness())
             if replica and replica.process.liveness:
                 failure = await self._create_check_runner(replica.process.liveness).wait_for_failure()
                 monitor.send_command(Terminate(f"its liveness check {failure}"))
@@ -298,6 +305,18 @@ class SupervisedProcess:
                 self._set_ready(False)
             await readiness.wait_for_success()
             self._set_ready(True)
+
+    async def _track_responsiveness(self) -> None:
+        """An API server sends no heartbeats, so the controller could not otherwise tell that it hangs."""
+        check = replace(API_CHECK, tcp_port=self._context.server.base_port + PORT_OFFSETS[NodeKind.API])
+        runner = dataclasses.replace(self._create_check_runner(check), awaits_close=True)
+        while True:
+            logger.warning("the check of %s %s", self.identity.name, await runner.wait_for_failure())
+            self._is_unresponsive = True
+            self._context.report_change()
+            await runner.wait_for_success()
+            self._is_unresponsive = False
+            self._context.report_change()
 
     def _create_check_runner(self, check: CheckSpec) -> CheckRunner:
         context = self._context

@@ -37,6 +37,8 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     epoch: int | None = None
     run_state: ProcessTarget | None = None
     ports: dict[str, int] = {}
+    # It is an API server that has started, and no longer serves connections.
+    is_unresponsive: bool = False
     # Its latest launch failed before its command ran, for example on a full file system.
     has_launch_failed: bool = False
 

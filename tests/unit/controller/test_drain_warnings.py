@@ -1,4 +1,5 @@
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 from runctl.config import load_config
 from runctl.controller.run.maintenance.hazards import DrainHazards
@@ -16,6 +17,6 @@ def test_drain_warns_of_a_shortage_that_comes_from_cabling():
     membership = SimpleNamespace(
         spec=spec, peers=[], list_live_servers=lambda: set(spec.servers_by_name), list_members=lambda _: []
     )
-    hazards = DrainHazards(None, membership, None)
+    hazards = DrainHazards(None, membership, None, MagicMock())
     assert "losing rack r1 would leave no capacity for 4 slots" in hazards.list_warnings("s2", [])
     assert list(hazards.list_warnings("s4", [])) == []

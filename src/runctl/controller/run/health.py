@@ -5,11 +5,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from runctl.controller.health import describe_shortages
+from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.model.formatting import format_count
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
+from runctl.protocol.processes import ProcessState
 
 MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKind.READOUT)
 
@@ -18,6 +20,7 @@ MONITORED_KINDS = (NodeKind.AGENT, NodeKind.CONTROLLER, NodeKind.STORAGE, NodeKi
 class ServerHealth:
     _store: TermStore
     _membership: Membership
+    _agents: AgentTable
     _list_drain_blockers: Callable[[str], list[str]]
 
     def list_conditions(self) -> Iterator[Condition]:
@@ -44,6 +47,9 @@ class ServerHealth:
                 has_failed = not member.is_alive and self._membership.is_state_known(member)
                 if has_failed and member.node.server.name not in drained_servers:
                     failed_nodes[member.node.server.rack].append(member.node.name)
+        for node in self._membership.spec.list_nodes(NodeKind.API):
+            if self._agents.get_daemon_status(node).is_unresponsive and node.server.name not in drained_servers:
+                failed_nodes[node.server.rack].append(node.name)
         servers_by_rack: defaultdict[str, list[str]] = defaultdict(list)
         for spec in self._membership.spec.servers if failed_nodes else ():
             servers_by_rack[spec.rack].append(spec.name)
@@ -85,3 +91,11 @@ class ServerHealth:
         # A cell without any controller has the condition `cell_unavailable`.
         if alive_counts[None] < 2 or any(alive_counts[cell] == 1 for cell in membership.spec.cell_ids):
             yield NodeKind.CONTROLLER, "no standby controller is up"
+
+        statuses = list(map(self._agents.get_daemon_status, membership.spec.list_nodes(NodeKind.API)))
+        working_count = sum(
+            status.server in live_servers and status.state is not ProcessState.BACKOFF and not status.is_unresponsive
+            for status in statuses
+        )
+        if working_count < min(2, len(statuses)):
+            yield NodeKind.API, f"only {working_count} of {len(statuses)} API servers are up"

@@ -84,7 +84,6 @@ class RunTerm(ActiveTerm):
         self.cells = cells = CellMonitor(store, membership, self._peers)
         self._transitions = TransitionReports()
         self._schedule_lag = ScheduleLagMonitor(store)
-        self._hazards = DrainHazards(store, membership, cells)
         self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))
         self._recovery = RunStateRecovery(store, membership, witness, self._peers, agent_specs)
         self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
@@ -151,13 +150,15 @@ class RunTerm(ActiveTerm):
             self._list_conditions,
             self._witness.wait_until_saved,
         )
+        self._agents = agents = AgentTable(store, membership, self.router)
+        self._hazards = DrainHazards(store, membership, cells, agents)
         drain = DrainReconciler(
             store, membership, self.router, self._node, self._hazards, self._list_drain_blockers, alerts.may_have_dump
         )
         self._condition_sources += [
             runs.list_conditions,
             self._schedule_lag.list_conditions,
-            ServerHealth(store, membership, self._list_drain_blockers).list_conditions,
+            ServerHealth(store, membership, agents, self._list_drain_blockers).list_conditions,
         ]
         self._drain_blocker_sources.append(drain.list_drain_blockers)
         return [
@@ -167,7 +168,7 @@ class RunTerm(ActiveTerm):
             drain,
             self._declarations,
             self._schedule_lag,
-            *self._create_process_reconcilers(alerts),
+            *self._create_process_reconcilers(alerts, agents),
             self._create_archive_reconciler(),
             *self._create_store_monitors(),
             AlarmReconciler(store, membership, cells, self.watchdog, self._list_conditions),
@@ -189,9 +190,8 @@ class RunTerm(ActiveTerm):
         replies = await asyncio.gather(*(self.cells.call_cell(cell, request) for cell in self.cells.cell_ids))
         return MarginList(sorted((margin for reply in replies for margin in reply.margins), key=attrgetter("margin")))
 
-    def _create_process_reconcilers(self, alerts: AlertRecorder) -> list[Reconciler]:
+    def _create_process_reconcilers(self, alerts: AlertRecorder, agents: AgentTable) -> list[Reconciler]:
         store, membership, cells = self.store, self.membership, self.cells
-        self._agents = agents = AgentTable(store, membership, self.router)
         rollouts = RolloutRecorder(store, membership, agents, self._followers.progress)
         replicas = ReplicaReconciler(store, membership, self.watchdog, agents, rollouts, alerts.may_have_dump)
         transitions = TransitionReconciler(store, membership, self._transitions, agents)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.placement import describe_pinned_replicas, list_pinned_replicas
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
@@ -15,8 +16,9 @@ from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord
-from runctl.model.spec import ClusterSpec, compute_quorum
+from runctl.model.spec import ClusterSpec, NodeSpec, compute_quorum
 from runctl.protocol.cells import DrainCapacity, GetDrainCapacity
+from runctl.protocol.processes import ProcessState
 from runctl.transport.errors import TransportError
 
 
@@ -66,6 +68,7 @@ class DrainHazards:
     _store: TermStore
     _membership: Membership
     _cells: CellMonitor
+    _agents: AgentTable
 
     async def list_hazards(self, server_name: str, other_servers: Collection[str]) -> list[str]:
         """Return what would fail without `server_name`, given that `other_servers` are drained too."""
@@ -133,6 +136,16 @@ class DrainHazards:
                 remainder = format_count(len(servers), "archive server")
                 yield f"{remainder} would remain, and replica_count is {spec.replica_count}"
 
+    def list_working_api_nodes(self) -> list[NodeSpec]:
+        """Until an agent has reported in this term, only its server's heartbeats are known."""
+        agents, live_servers = self._agents, self._membership.list_live_servers()
+        return [
+            node
+            for node in self._membership.spec.list_nodes(NodeKind.API)
+            if agents.get_daemon_status(node).state is ProcessState.RUNNING
+            or (node.server.name in live_servers and not agents.has_reported(node.server.name))
+        ]
+
     def _list_services(self, server_name: str, removed_servers: Collection[str]) -> Iterator[_Service]:
         """Yield the control plane's services that `server_name` has a role in."""
         roles = self._membership.spec.servers_by_name[server_name].roles
@@ -140,7 +153,7 @@ class DrainHazards:
         working_servers = {
             NodeKind.ETCD: set(self._store.etcd.list_voting_servers()) if NodeKind.ETCD in roles else set(),
             NodeKind.CONTROLLER: {member.node.server.name for member in controllers if member.is_alive},
-            NodeKind.API: self._membership.list_live_servers(),
+            NodeKind.API: {node.server.name for node in self.list_working_api_nodes()},
         }
         for kind, names in working_servers.items():
             if kind in roles:
