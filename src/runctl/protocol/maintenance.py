@@ -72,6 +72,14 @@ class CheckDrain(Request[Done]):
     other_servers: list[str]
 
 
+class WorkingDaemons(Message):
+    names: list[str]
+
+
+class GetWorkingDaemons(Request[WorkingDaemons]):
+    """Lists the controllers and API servers that work."""
+
+
 class DrainState(StrEnum):
     IN_SERVICE = "in_service"
     PENDING = "pending"

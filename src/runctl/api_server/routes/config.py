@@ -19,6 +19,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.error_translation import describe_store_outage
 from runctl.api_server.locks import check_all_control_locks, check_control_lock
+from runctl.api_server.retained_daemons import list_unsafe_removals
 from runctl.api_server.run_registry import read_snapshot
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import (
@@ -200,7 +201,7 @@ async def _plan_transition(
     if control and control.list_records():
         hazards = list_capacity_hazards(context, old_spec, spec, control, directives or Directives())
         causes += [cause async for cause in hazards]
-    if causes:
+    if causes := causes or await list_unsafe_removals(context, old_spec, spec):
         raise CommandRefusedError("\n".join(causes))
     removes_slots = old_spec.slots_by_id.keys() - spec.slots_by_id.keys()
     saved_ticks = await _fetch_saved_ticks(context, control or ControlRecord()) if removes_slots else {}

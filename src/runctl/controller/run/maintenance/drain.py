@@ -14,10 +14,18 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import NodeSpec
 from runctl.model.timing import SCAN_INTERVAL_S
 from runctl.node.signals import Signal
-from runctl.protocol.maintenance import CheckDrain, DrainState, DrainStatus, GetDrainStatus
+from runctl.protocol.maintenance import (
+    CheckDrain,
+    DrainState,
+    DrainStatus,
+    GetDrainStatus,
+    GetWorkingDaemons,
+    WorkingDaemons,
+)
 from runctl.runs.tables import CONTROL
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
@@ -44,6 +52,7 @@ class DrainReconciler:
         self._directives.listeners.append(self._changed.notify)
         self._router.add(CheckDrain, self._check_drain)
         self._router.add(GetDrainStatus, self._get_status)
+        self._router.add(GetWorkingDaemons, self._list_working_daemons)
 
     async def run(self) -> None:
         while True:
@@ -85,6 +94,10 @@ class DrainReconciler:
             yield "it runs the etcd leader"
         # Another server may have failed since the drain began.
         yield from self._hazards.list_quorum_hazards(server, self._store.directives.draining_servers)
+
+    def _list_working_daemons(self, _: Connection, _request: GetWorkingDaemons) -> WorkingDaemons:
+        controllers = [member.node for member in self._membership.list_members(NodeKind.CONTROLLER) if member.is_alive]
+        return WorkingDaemons([node.name for node in (*controllers, *self._hazards.list_working_api_nodes())])
 
     def _require_server(self, server: str) -> None:
         if server not in self._membership.spec.servers_by_name:
