@@ -24,6 +24,8 @@ SENDER_COUNT = 4
 # Each connection to GCN requests two tokens, so the time between failed connections doubles from the first value.
 MIN_RECONNECT_INTERVAL_S = 10.0
 MAX_RECONNECT_INTERVAL_S = 600.0
+# A request that has timed out can still be applied after a later one, so the current alarm is sent again this often.
+_ALARM_REPEAT_INTERVAL_S = 10.0
 _ALARM_INTERVAL_S = 0.5
 
 
@@ -96,15 +98,16 @@ class Listener:
 
     def _report_alarms(self) -> None:
         """This runs in a thread, so that an outage of etcd delays no notice."""
-        reported = None
+        reported, repeat_time = None, 0.0
         while True:
-            if (alarm := self._alarm) is not None and alarm != reported:
+            if (alarm := self._alarm) is not None and (alarm != reported or time.monotonic() >= repeat_time):
                 cause = alarm.cause[:MAX_TEXT_LENGTH]
                 try:
                     self._client.set_replica_alarm(cause, alarm.remedy, is_feed_silent=alarm.is_feed_silent)
                 except (UnavailableError, OutcomeUnknownError) as error:
                     logger.warning("cannot update the alarm: %s", error)
                 else:
-                    logger.info("%s", alarm.cause or "every topic answers")
-                    reported = alarm
+                    if alarm != reported:
+                        logger.info("%s", alarm.cause or "every topic answers")
+                    reported, repeat_time = alarm, time.monotonic() + _ALARM_REPEAT_INTERVAL_S
             time.sleep(_ALARM_INTERVAL_S)
