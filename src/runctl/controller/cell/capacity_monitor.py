@@ -261,7 +261,9 @@ class CapacityMonitor:
         del self._failure_counts[node.name]
         earlier_samples = [] if self._writer_rates.is_suspect(node.name) else self._samples.get(node.name, [])
         self._store_samples(node.name, samples := [*earlier_samples, sample][-SAMPLE_COUNT:])
-        is_still_slow = is_limited and _find_network_rate(samples) < self._peak_writer_bytes_per_s
+        # A pause before the last sample would delay the alarm that it confirms.
+        is_conclusive = is_limited and len(samples) == SAMPLE_COUNT
+        is_still_slow = is_conclusive and _find_network_rate(samples) < self._peak_writer_bytes_per_s
         if is_still_slow or list_shortfalls(iterate_node_margins(node, samples, self._requirements)):
             self._retry_time = membership.clock.time + RETRY_INTERVAL_S
 
