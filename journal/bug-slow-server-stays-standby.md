@@ -15,3 +15,6 @@ becomes slow unnoticed, or only on its link to the front-ends, which is not meas
 
 **Cost.** One more measurement after such an eviction. If it happens in a dump, the server counts as spare capacity only after the dump.
 A node's stored list of samples can now be empty. Without declared rates, nothing is measured and nothing changes.
+
+The first version paused for 10 s after every sample of a former suspect. That delayed `dump_capacity` by over 30 s, and
+`tests/cluster/test_hardware.py` failed in 4 of 4 runs. It now pauses only after the third sample.

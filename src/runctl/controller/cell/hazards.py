@@ -3,13 +3,15 @@
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from runctl.capacity.placement import copy_candidates, place_slots
 from runctl.controller.cell.loans import LoanReconciler
 from runctl.controller.cell.slots.capacity import CapacityTracker, list_owned_slots
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
-from runctl.controller.servers.storage_nodes import can_receive_copies, list_storage_nodes
+from runctl.controller.servers.storage_nodes import can_receive_copies, compute_required_reserve, list_storage_nodes
 from runctl.controller.term_store import TermStore
 from runctl.model.health import format_slots
 from runctl.model.identifiers import NodeKind, SlotId
@@ -40,12 +42,19 @@ class CellDrainHazards:
         members = membership.list_home_members(NodeKind.STORAGE)
         remaining_nodes = {member.node.name for member in members if member.node.server.name not in removed_servers}
         writable_nodes = filter(can_receive_copies, list_storage_nodes(membership, self._store.directives))
+        directives = self._store.directives
+        draining_servers = tuple(removed_servers.union(directives.draining_servers))
+        # The remaining nodes also take over the dump reserve of the drained ones.
+        reserve_bytes = compute_required_reserve(
+            membership.home_spec, replace(directives, draining_servers=draining_servers)
+        )
         moved_bytes = spare_bytes = 0
         for member in members:
             if (report := member.storage_report) and member.node.name not in remaining_nodes:
                 moved_bytes += report.backlog_bytes
             elif report and member.is_serving_storage:
-                spare_bytes += max(0, report.free_bytes - report.dump_reserve_bytes)
+                reserved_bytes = max(report.dump_reserve_bytes, min(reserve_bytes, report.capacity_bytes // 2))
+                spare_bytes += max(0, report.free_bytes - reserved_bytes)
         return DrainCapacity(
             unplaced_slots=unplaced_slots,
             owner_servers=sorted(set(owners.values())),
