@@ -47,3 +47,10 @@ def test_http_follower_gets_no_epoch_below_its_last_one(api):
     [page] = decode_blocks(api.client.get_bytes("/slots/0/log", {"start_tick": 0, "min_epoch": 5}))
     [batch] = api.client.read_unread_ranges(FollowRequest(unread={0: [(0, 10)]}, epochs={0: 5}))
     assert [record.epoch for block in (page, batch) for record in iterate_records(block)] == [5, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without min_epoch, epochs can decrease between pages")
+def test_http_follower_without_min_epoch_gets_no_lower_epoch(api, monkeypatch):
+    monkeypatch.setattr(data, "_read_page", AsyncMock(side_effect=[[build_block(0, 5)], [build_block(1, 4)]]))
+    pages = b"".join(api.client.get_bytes("/slots/0/log", {"start_tick": tick}) for tick in (0, 1))
+    assert [record.epoch for block in decode_blocks(pages) for record in iterate_records(block)] == [5, 5]
