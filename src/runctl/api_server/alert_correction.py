@@ -59,4 +59,4 @@ class AlertCorrector:
     async def _dispatch_alert(self, alert: Alert) -> None:
         # The dispatcher keeps trying after this error.
         with contextlib.suppress(OutcomeUnknownError):
-            await self._context.get_service(AlertDispatcher).dispatch_alert(alert)
+            await self._context.get_service(AlertDispatcher).dispatch_alert(alert, is_admitted=True)

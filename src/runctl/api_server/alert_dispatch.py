@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from typing import NamedTuple
 
@@ -44,6 +44,8 @@ RECORD_TIMEOUT_S = 1.25
 # Longer than a failover, so that a slot whose writer has just failed is confirmed by its successor.
 CONFIRMATION_TIMEOUT_S = 1.5
 
+TokenCheck = Callable[[], Awaitable[object]]
+
 
 class AcceptanceReplacedError(Exception):
     pass
@@ -71,8 +73,16 @@ class PendingAlert:
         self._alert = alert
         self._accepted_time = time.monotonic()
         self._is_shared = False
-        # The senders of this ID that are not known to be muted.
-        self.sources: set[str] = set()
+        self.request_count = 0
+        # Set once etcd has confirmed a sender of this ID, or has not answered in time. Nothing is committed before.
+        self.admitted = asyncio.Event()
+
+    def admit_alert(self, alert: Alert) -> None:
+        """The first admitted request decides the window, because the sender of an earlier one may be refused."""
+        if not self.admitted.is_set():
+            if (alert.source, alert.request_id) != (self._alert.source, self._alert.request_id):
+                self._alert = alert
+            self.admitted.set()
 
     def get_alert(self) -> Alert:
         spec, age_s = self._spec, time.monotonic() - self._accepted_time
@@ -99,18 +109,53 @@ class AlertDispatcher:
             for _, task in self._recordings.values():
                 task.cancel()
 
-    async def dispatch_alert(self, alert: Alert) -> Acknowledgement:
-        """Return the first acceptance of the alert's ID. Raise OutcomeUnknownError if no writer confirms it."""
-        pending, recording = self._start_recording(replace(alert, is_provisional=True))
-        pending.sources.add(alert.source)
+    async def dispatch_alert(
+        self, alert: Alert, confirm_token: TokenCheck | None = None, is_admitted: bool = False
+    ) -> Acknowledgement:
+        """Return the first acceptance of the alert's ID. Raise OutcomeUnknownError if no writer confirms it.
+
+        Unless `is_admitted`, raise SourceMutedError or the refusal of `confirm_token`. These checks share
+        DIRECT_PATH_DELAY_S with the recording, so they do not delay the direct path.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + DIRECT_PATH_DELAY_S
+        provisional_alert = replace(alert, is_provisional=True)
+        pending, recording = self._start_recording(provisional_alert)
+        pending.request_count += 1
         lookup = asyncio.create_task(self._look_up_alert(alert, recording))
         try:
+            if is_admitted or await self._confirm_sender(alert.source, confirm_token, deadline):
+                pending.admit_alert(provisional_alert)
+                await asyncio.wait([recording], timeout=deadline - loop.time())
+            elif lookup.done() and lookup.result().is_muted:
+                raise SourceMutedError
+            else:
+                pending.admit_alert(provisional_alert)
             return await self._dispatch_pending_alert(pending, recording, lookup)
-        except SourceMutedError:
-            pending.sources.discard(alert.source)
-            raise
         finally:
             lookup.cancel()
+            pending.request_count -= 1
+            if not (pending.request_count or pending.admitted.is_set()):
+                recording.cancel()
+                self._remove_recording(alert.key, recording)
+
+    async def _confirm_sender(self, source: str, confirm_token: TokenCheck | None, deadline: float) -> bool:
+        """Return False if etcd has not answered by the loop time `deadline`. A new server's mirror is empty."""
+        context = self._context
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(deadline):
+                while True:
+                    with contextlib.suppress(StoreUnavailableError):
+                        if confirm_token:
+                            await confirm_token()
+                        (entry,) = (await context.mirror.store.get_keys([CONTROL.build_key()])).entries
+                        if not entry.value or source not in CONTROL.decode(entry.value).muted_sources:
+                            return True
+                        # A store that is older than the cluster may lack an unmute.
+                        await context.get_service(StoreGuard).verify_store()
+                        raise SourceMutedError
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+        return False
 
     async def _look_up_alert(self, alert: Alert, recording: asyncio.Task[AlertRecord | None]) -> AlertLookup:
         """A server that is cut off from etcd would otherwise start a dump for an old ID or a muted source."""
@@ -125,11 +170,8 @@ class AlertDispatcher:
         def get_record() -> AlertRecord | None:
             return _get_record(recording) or (lookup.result().record if lookup.done() else None)
 
-        await asyncio.wait([recording], timeout=DIRECT_PATH_DELAY_S)
         if record := get_record():
             return await self._acknowledge_alert(record.alert, record.dump_number)
-        if lookup.done() and lookup.result().is_muted:
-            raise SourceMutedError
         pending.set_shared_alert(pending.get_alert())
         confirmation, _ = await asyncio.gather(
             self._propose_alert(pending), asyncio.wait([recording], timeout=RECORD_TIMEOUT_S)
@@ -163,22 +205,27 @@ class AlertDispatcher:
             pending = PendingAlert(self._context.spec, alert)
             task = asyncio.create_task(self._record_alert(pending))
             self._recordings[alert.key] = pending, task
-            task.add_done_callback(lambda _: self._recordings.pop(alert.key))
+            task.add_done_callback(partial(self._remove_recording, alert.key))
         return self._recordings[alert.key]
+
+    def _remove_recording(self, key: tuple[str, bool], task: asyncio.Task[AlertRecord | None]) -> None:
+        if key in self._recordings and self._recordings[key][1] is task:
+            del self._recordings[key]
 
     async def _record_alert(self, pending: PendingAlert) -> AlertRecord | None:
         """Retry until the window has ended."""
         context = self._context
 
         async def commit_unless_replaced(alert: Alert, transaction: Transaction) -> TransactionResult:
-            if pending.get_alert() != alert or not pending.sources:
+            await pending.admitted.wait()
+            if pending.get_alert() != alert:
                 raise AcceptanceReplacedError
             return await context.get_service(StoreGuard).commit_verified(transaction)
 
         alert = pending.get_alert()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
-                while pending.sources:
+                while True:
                     alert = pending.get_alert()
                     with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
                         commit = partial(commit_unless_replaced, alert)

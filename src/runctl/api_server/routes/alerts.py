@@ -5,12 +5,13 @@ import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Depends, Query, Request
 from msgspec.structs import asdict, replace
 
-from runctl.api.errors import BadInputError, NotFoundError
+from runctl.api.errors import BadInputError, NotFoundError, UnauthenticatedError
 from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.dumps import (
     AlertRequest,
@@ -97,8 +98,12 @@ async def send_alert(
     alert = replace(alert, request_id=submission.request_id, delay_ticks=max(0, accepted_tick - issued_tick))
     corrector = context.get_service(AlertCorrector)
     corrector.add_alert(alert, is_trigger_relative=request.trigger_time is None and request.trigger_tick is None)
+    confirm_token = partial(context.get_service(TokenRegistry).confirm_principal, principal)
     try:
-        acknowledgement = await context.get_service(AlertDispatcher).dispatch_alert(alert)
+        acknowledgement = await context.get_service(AlertDispatcher).dispatch_alert(alert, confirm_token)
+    except UnauthenticatedError:
+        corrector.discard_alert(alert)
+        raise
     except SourceMutedError:
         corrector.discard_alert(alert)
         return await _ignore_alert(context, principal, submission, request.id, Disposition.MUTED)
