@@ -52,6 +52,7 @@ _RESTORATION_INTERVAL_S = 1.0
 class _CacheFile(msgspec.Struct):
     format_version: int
     tokens: dict[str, TokenRecord]
+    forgotten_digests: frozenset[str] = frozenset()
 
 
 class TokenPrincipal(Principal):
@@ -60,8 +61,8 @@ class TokenPrincipal(Principal):
     digest: str = Field(exclude=True)
 
 
-def read_cached_tokens(path: Path) -> dict[str, TokenRecord]:
-    return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path).tokens
+def read_cached_tokens(path: Path) -> _CacheFile:
+    return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path)
 
 
 def _compute_signature(key: bytes, claims: str) -> str:
@@ -96,10 +97,12 @@ class TokenRegistry:
         self._changed = Signal()
         self._cache_path = context.node_context.directory / CACHE_FILE
         try:
-            self._set_records(read_cached_tokens(self._cache_path))
+            cache = read_cached_tokens(self._cache_path)
+            self._forgotten_digests.update(cache.forgotten_digests)
+            self._set_records(cache.tokens)
         except (OSError, ValueError) as error:
             logger.info("starting without cached tokens: %s", error)
-        self._cached_records = self._records
+        self._written_cache = self._build_cache()
         view = context.mirror.get_view(TOKENS)
         view.listeners.append(lambda _key, _old, records: self._set_records(records))
         if context.mirror.revision:
@@ -119,6 +122,7 @@ class TokenRegistry:
     def _set_records(self, stored: dict[str, TokenRecord] | None) -> None:
         records = self.merge_records(stored)
         self._forgotten_digests |= self._records.keys() - records.keys()
+        self._forgotten_digests -= records.keys()
         self._records = records
         self._changed.notify()
 
@@ -181,6 +185,7 @@ class TokenRegistry:
             return TokenRecord(name=name, role=role, created_by="")
         if (record := (records or {}).get(digest)) is None:
             self._forgotten_digests.add(digest)
+            self._changed.notify()
         return record
 
     async def run(self) -> None:
@@ -209,13 +214,16 @@ class TokenRegistry:
             if record.revoked_by and not (digest in stored and stored[digest].revoked_by)
         }
 
+    def _build_cache(self) -> _CacheFile:
+        return _CacheFile(FORMAT_VERSION, self._records, frozenset(self._forgotten_digests))
+
     async def _write_cache(self) -> None:
         while True:
             await self._changed.wait(_CACHE_RETRY_INTERVAL_S)
-            if (records := self._records) != self._cached_records:
-                content = msgspec.json.encode(_CacheFile(FORMAT_VERSION, records))
+            if (cache := self._build_cache()) != self._written_cache:
+                content = msgspec.json.encode(cache)
                 try:
                     await asyncio.to_thread(write_file_atomically, self._cache_path, content)
-                    self._cached_records = records
+                    self._written_cache = cache
                 except OSError as error:
                     logger.warning("cannot write %s: %s", self._cache_path, error)

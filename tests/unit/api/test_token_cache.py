@@ -7,7 +7,7 @@ from runctl.model.formats import UnsupportedFormatError
 
 
 def test_version_1_sample_opens():
-    tokens = read_cached_tokens(Path(__file__).with_name("samples") / "tokens_v1.json")
+    tokens = read_cached_tokens(Path(__file__).with_name("samples") / "tokens_v1.json").tokens
     record = tokens[compute_token_digest("sample")]
     assert (record.name, record.role, record.revoked_by) == ("snews", "alert", "admin")
 
@@ -16,3 +16,8 @@ def test_newer_format_is_refused(tmp_path):
     (tmp_path / "tokens.json").write_text('{"format_version": 4, "tokens": []}')
     with pytest.raises(UnsupportedFormatError, match=r"format_version=4.*upgrade runctl"):
         read_cached_tokens(tmp_path / "tokens.json")
+
+
+def test_sample_with_forgotten_tokens_opens():
+    cache = read_cached_tokens(Path(__file__).with_name("samples") / "tokens_v3.json")
+    assert cache.forgotten_digests == {compute_token_digest("sample")}
