@@ -1,6 +1,7 @@
 """The etcd members, backups, and the operator's override of a blocked cold start."""
 
 import asyncio
+import contextlib
 
 from fastapi import APIRouter, Response
 
@@ -11,6 +12,7 @@ from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import Context
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.store_restore import decode_restored_values, plan_restore
+from runctl.api_server.token_registry import TokenRegistry
 from runctl.etcd.addresses import get_supervisor_address, list_member_servers
 from runctl.etcd.backup import Backup, encode_backup
 from runctl.etcd.cold_start import list_unelectable_holders
@@ -18,7 +20,7 @@ from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.migration import migrate_backup
-from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, compute_prefix_end
+from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, StoreUnavailableError, compute_prefix_end
 from runctl.model.formats import UnsupportedFormatError, check_format_version
 from runctl.model.formatting import format_count
 from runctl.model.health import format_names
@@ -44,6 +46,8 @@ async def list_store_members(context: Context, _: Viewer) -> list[StoreMember]:
 @router.post("/store/recover")
 async def recover_store(context: Context, principal: Expert, request: RecoverStoreRequest) -> list[StoreMember]:
     """Let a cold start go on without members that will not return."""
+    with contextlib.suppress(StoreUnavailableError):
+        await context.get_service(TokenRegistry).confirm_principal(principal)
     servers = {server.name: server for server in list_member_servers(context.spec)}
     for name in request.absent_servers:
         if name not in servers:
