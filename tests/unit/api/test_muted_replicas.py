@@ -19,3 +19,10 @@ def test_replica_is_muted_under_the_name_that_its_alerts_have(api):
     assert api.client.mute_source("process/dqm-0", "false alerts").muted_sources == {"process/dqm-0": "false alerts"}
     wait_until(lambda: replica.send_alert().disposition == "muted")
     assert api.client.unmute_source("process/dqm-0").muted_sources == {}
+
+
+def test_length_limit_of_a_source_excludes_the_replica_index(api):
+    http = api.create_http_client(api.expert_token)
+    for name_length, expected_status in ((63, 404), (64, 400)):
+        body = {"source": f"process/{'p' * name_length}-10", "reason": "false alerts"}
+        assert http.post("/api/v1/alerts/mute", json=body).status_code == expected_status

@@ -1,5 +1,6 @@
 """Alerts and dumps."""
 
+import re
 from datetime import datetime
 from enum import StrEnum
 from typing import Annotated, Self
@@ -69,6 +70,9 @@ class ClockReading(ResponseModel):
 
 
 def _validate_source(source: str) -> str:
+    # The length limit applies to the name of a process, without the index of its replica.
+    if replica := re.fullmatch(f"{REPLICA_PRINCIPAL_PREFIX}(.+)(-[0-9]{{1,9}})", source):
+        return REPLICA_PRINCIPAL_PREFIX + validate_name(replica[1]) + replica[2]
     name = source.removeprefix(REPLICA_PRINCIPAL_PREFIX)
     return source.removesuffix(name) + validate_name(name)
 
