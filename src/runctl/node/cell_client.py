@@ -104,7 +104,10 @@ class CellClient:
         if isinstance(request, MoveSlots):
             requests = {
                 cell: replace(
-                    request, slots=slots, origins=[origin for origin in request.origins if origin.slot in slots]
+                    request,
+                    slots=slots,
+                    origins=[origin for origin in request.origins if origin.slot in slots],
+                    is_partial=len(slots) < len(request.slots),
                 )
                 for cell, slots in self._group_slots(request.slots).items()
             }

@@ -170,6 +170,10 @@ class MoveSlots(Request[SlotMoveList]):
     origins: list[SlotOrigin] = []
     # Only check that the slots can move.
     is_dry_run: bool = False
+    # The request is refused once the command at this etcd key has finished.
+    command_key: str | None = None
+    # Other cells receive the command's remaining slots.
+    is_partial: bool = False
 
 
 class RebalanceSlots(Request[SlotMoveList]):

@@ -135,8 +135,8 @@ def test_move_gives_each_cell_only_its_slots_and_their_origins(controllers):
     reply = controllers.send_request(MoveSlots([4, 1], None, "operator", origins=origins))
     assert [move.slot for move in reply.moves] == [1, 4]
     assert dict(controllers.requests) == {
-        0: MoveSlots([1], None, "operator", origins=origins[1:]),
-        1: MoveSlots([4], None, "operator", origins=origins[:1]),
+        0: MoveSlots([1], None, "operator", origins=origins[1:], is_partial=True),
+        1: MoveSlots([4], None, "operator", origins=origins[:1], is_partial=True),
     }
 
 

@@ -114,7 +114,8 @@ async def move_slots(context: Context, principal: Operator, request: MoveRequest
         return Decision(plan, compares=compares)
 
     plan = await commit_command(context, principal, "move", request, _MovePlan, decide_moves)
-    return await _complete_moves(context, request, plan, build_message(plan))
+    message = replace(build_message(plan), command_key=build_command_key(request))
+    return await _complete_moves(context, request, plan, message)
 
 
 @router.post("/slots/rebalance")

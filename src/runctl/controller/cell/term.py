@@ -169,7 +169,7 @@ class CellTerm(ActiveTerm):
             clock.get_passed_tick,
             archive.list_recovered_ranges,
         )
-        MoveService(self.router, table, membership, leases, self.store.etcd)
+        MoveService(self.router, table, membership, leases, self.store)
         self.publisher.senders.append(assignments.mark_member)
         specs.listeners.append(leases.queue_refresh)
         self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.queue_refresh)

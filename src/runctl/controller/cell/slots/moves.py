@@ -6,19 +6,19 @@ from collections.abc import Mapping
 from runctl.capacity.placement import place_slots, plan_rebalance
 from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.table import SlotTable
-from runctl.controller.command_guard import check_command_unfinished
+from runctl.controller.command_guard import check_command_unfinished, record_command_failure
 from runctl.controller.servers.membership import Membership
-from runctl.etcd.store import Store
+from runctl.controller.term_store import TermStore
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import SlotId
-from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
+from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList, SlotOrigin
 from runctl.transport.connection import INTERNAL_ERROR, Connection, Router
 from runctl.transport.errors import RefusedError
 
 
 class MoveService:
     def __init__(
-        self, router: Router, table: SlotTable, membership: Membership, leases: LeaseReconciler, store: Store
+        self, router: Router, table: SlotTable, membership: Membership, leases: LeaseReconciler, store: TermStore
     ) -> None:
         self._store = store
         self._table = table
@@ -34,6 +34,21 @@ class MoveService:
         return member.node.server.name if member else None
 
     async def _move_slots(self, _: Connection, request: MoveSlots) -> SlotMoveList:
+        async with self._lock:
+            command = await check_command_unfinished(self._store.etcd, request.command_key)
+            finished_moves = self._find_finished_moves(request)
+            try:
+                placement = self._plan_moves(request, finished_moves)
+            except RefusedError as error:
+                may_have_effect = request.is_partial or bool(self._list_superseded_origins(request))
+                await record_command_failure(self._store, command, error.reason, may_have_effect)
+                raise
+            if request.is_dry_run:
+                return SlotMoveList([])
+            new_moves = await self._commit_moves(placement, request.operator)
+            return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
+
+    def _plan_moves(self, request: MoveSlots, finished_moves: Mapping[SlotId, SlotMove]) -> dict[SlotId, str]:
         spec, target = self._membership.spec, request.target_server
         if unknown_slots := [slot for slot in request.slots if slot not in spec.slots_by_id]:
             raise RefusedError(f"slots {format_slots(unknown_slots)} are not in the configuration")
@@ -46,33 +61,32 @@ class MoveService:
             raise RefusedError(
                 f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"
             )
-        async with self._lock:
-            planner = self._leases.get_planner()
-            finished_moves = self._find_finished_moves(request)
-            sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
-            loads = [
-                planner.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
-                for slot, source in sources.items()
-                if target is None or source != target
-            ]
-            candidates = [
-                process for process in planner.capacity.ledger.list_candidates() if target in (None, process.server)
-            ]
-            placement = place_slots(loads, candidates)
-            if unplaced := [load.slot for load in loads if load.slot not in placement]:
-                subject = f"server {target} is down, is draining or has no" if target else "no other server has"
-                raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
-            if request.is_dry_run:
-                return SlotMoveList([])
-            new_moves = await self._commit_moves(placement, request.operator)
-            return SlotMoveList(sorted([*finished_moves.values(), *new_moves], key=lambda move: move.slot))
+        planner = self._leases.get_planner()
+        sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
+        loads = [
+            planner.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
+            for slot, source in sources.items()
+            if target is None or source != target
+        ]
+        candidates = [
+            process for process in planner.capacity.ledger.list_candidates() if target in (None, process.server)
+        ]
+        placement = place_slots(loads, candidates)
+        if unplaced := [load.slot for load in loads if load.slot not in placement]:
+            subject = f"server {target} is down, is draining or has no" if target else "no other server has"
+            raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
+        return placement
+
+    def _list_superseded_origins(self, request: MoveSlots) -> list[SlotOrigin]:
+        origins = (origin for origin in request.origins if origin.slot in self._membership.spec.slots_by_id)
+        return [origin for origin in origins if self._table.get_record(origin.slot).epoch > origin.epoch]
 
     def _find_finished_moves(self, request: MoveSlots) -> dict[SlotId, SlotMove]:
         """A grant compares the revision of the record that is read here, so each origin is moved at most once."""
         moves = {}
-        for origin in request.origins:
+        for origin in self._list_superseded_origins(request):
             record, server = self._table.get_record(origin.slot), self._find_server(origin.slot)
-            if record.epoch <= origin.epoch or server == origin.server:
+            if server == origin.server:
                 continue
             if server is None or request.target_server not in (None, server):
                 raise RefusedError(
@@ -84,7 +98,7 @@ class MoveService:
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         async with self._lock:
-            await check_command_unfinished(self._store, request.command_key)
+            await check_command_unfinished(self._store.etcd, request.command_key)
             placement = self._plan_rebalance()
             return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
 
