@@ -124,6 +124,11 @@ async def restart_process(
 ) -> ProcessInfo:
     """Restart one process on its server, and return its status before the restart."""
 
+    async def check_no_dump() -> None:
+        control, _ = await read_control_for_change(context)
+        if control and control.is_dump_in_progress:
+            raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
+
     async def decide_restart() -> Decision[ProcessInfo]:
         status = await _fetch_status(context, name)
         replica, _ = await context.read_record(REPLICAS, name)
@@ -131,9 +136,7 @@ async def restart_process(
             compares = await check_control_lock(context, principal, [replica.process.partition])
         else:
             compares = await check_all_control_locks(context, principal)
-        control, _ = await read_control_for_change(context)
-        if control and control.is_dump_in_progress:
-            raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
+        await check_no_dump()
         if status.pid is None:
             raise CommandRefusedError(f"process {name} is not running: its state is {status.state}")
         if request.pid not in (None, status.pid):
@@ -148,6 +151,7 @@ async def restart_process(
 
     async def send_restart() -> ProcessInfo:
         assert process.pid is not None
+        await check_no_dump()
         # A retry sends this again. The agent ignores it if the process no longer has that PID.
         await context.controller.call(RestartProcess(name, process.pid))
         return process

@@ -11,7 +11,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, find_followed_partition
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.node.spec_codec import compute_spec_digest, pack_spec
-from runctl.protocol.base import Message
+from runctl.protocol.base import Done, Message, Request
 from runctl.protocol.processes import (
     GetSpec,
     PackedSpec,
@@ -22,6 +22,7 @@ from runctl.protocol.processes import (
     SpecVersion,
 )
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import UnreachableError
 
 
 @dataclass(eq=False)
@@ -67,6 +68,11 @@ class AgentTable:
     def send_message(self, server: str, message: Message) -> None:
         if connection := self._connections.get(server):
             connection.send(message)
+
+    async def call_agent(self, server: str, request: Request[Done], timeout_s: float) -> None:
+        if (connection := self._connections.get(server)) is None:
+            raise UnreachableError(f"the agent of server {server} is not connected")
+        await connection.call(request, timeout_s)
 
     def get_daemon_status(self, node: NodeSpec) -> ProcessStatus:
         return self._get_status(node.name, node.kind, node.server.name, None)

@@ -22,7 +22,10 @@ from runctl.protocol.processes import (
     RestartProcess,
 )
 from runctl.transport.connection import Connection, Router
-from runctl.transport.errors import RefusedError
+from runctl.transport.errors import RefusedError, UnreachableError
+
+# Shorter than the API server's call, so that its error names the agent.
+RESTART_TIMEOUT_S = 1.5
 
 
 @dataclass(eq=False)
@@ -77,11 +80,15 @@ class ProcessService:
                 raise RefusedError(f"the agent of server {server} has not reported yet; try again", "unavailable")
         return ProcessStatusList(statuses)
 
-    def _restart_process(self, _: Connection, request: RestartProcess) -> None:
+    async def _restart_process(self, _: Connection, request: RestartProcess) -> None:
         server = self._get_status(request.name).server
         if server is None or not self._agents.is_reachable(server):
             raise RefusedError(f"the agent of process {request.name} is unreachable; see `runctl get servers`")
-        self._agents.send_message(server, request)
+        try:
+            await self._agents.call_agent(server, request, RESTART_TIMEOUT_S)
+        except UnreachableError as error:
+            reason = f"the agent of server {server} did not confirm the restart of {request.name}: {error}"
+            raise RefusedError(reason, "unavailable") from error
 
     def list_conditions(self) -> list[Condition]:
         key = self._membership.spec.generation, self._replicas.planned_generation
