@@ -1,0 +1,57 @@
+# Review of the tests that changed in 0.3.1
+
+A model that wrote none of the changes read each test, helper and checker of 0.3.0 that lost or changed lines up to eb36387, and the diff of the docs.
+The verdicts come from reading. Of the files that only gained lines, it read those with at most 12 new lines. Paths are under `tests/`, or `src/runctl/` for `sim/`.
+
+| File | Change | Verdict |
+|---|---|---|
+| `simulation/test_loss_reasons.py` | Disables proxies in six cases | **Weaker, restored.** `test_partition_loss_reasons.py` runs all six with proxies. Four keep their reason, and two must lose nothing. |
+| `cluster/api/test_move_retries.py` | A retry gets the first refusal | Replaced, as strict. It still checks the epoch, and `test_lost_move_events.py` requires the former refusal from the controller. |
+| `cluster/archive/test_reading.py` | Repeats an alert until it has a number | Was wrong: a slow etcd gives no number. The export's assertions are unchanged. |
+| `cluster/cells/test_failures.py` | Two bodies became helpers | As strict |
+| `console/test_outcomes.py` | A loss has its own badge | Stricter |
+| `promise_check/run_checks.py` | `next` is refused while a pause waits | Replaced, as strict. It accepted a dropped pause, and now requires the refusal. |
+| `sim/linearizability/model.py` | The same | The same |
+| `promise_check/workload.py` | The follower sends `min_epoch` | As strict. This follower's epochs were not checked before. |
+| `promise_check/data_checks.py` | A follower's epochs must not decrease | Stricter |
+| `sim/audit/state.py` | Only storage nodes count as lost | As strict. A declared archiver excuses no loss. |
+| `simulation/lending.py` | Import | As strict |
+| `simulation/test_control_plane_history.py` | Imports, new tests | As strict |
+| `simulation/test_mutations.py` | One target moved, and one deletion became `pass` | As strict: the same defects |
+| `simulation/test_sharing.py` | A third case, expected to fail | As strict |
+| `simulation/test_starved_controller.py` | Imports, a new test | As strict |
+| `simulation/test_unknown_state.py` | Also records late replies | Checks more replies for wrong states. Server states may now take 30 s to arrive, so they show nothing about latency. |
+| `unit/api/test_apply.py` | Compares entries instead of the store's revision | Replaced, as strict. A refusal is now stored; every other key must keep its value and revision. |
+| `unit/api/test_command_line.py` | The same | The same |
+| `unit/api/test_shift_work.py` | The same | The same |
+| `unit/api/test_checkpoints.py` | Imports, new tests | As strict |
+| `unit/api/test_failover.py` | Imports, a new test | As strict |
+| `unit/api/test_reconcilers.py` | A stub has another field | As strict |
+| `unit/api/test_store_backup.py` | A helper was split | As strict |
+| `unit/api/test_token_cache.py` | Another return type | As strict |
+| `unit/api/test_uptime.py` | Time before the first record is omitted instead of `unknown` | As exact, for another rule. See below. |
+| `unit/controller/test_archive_copies.py` | Deletions and drains need checked copies | Stricter. The fixture sets two evidence flags, which `test_archive_stalls.py` also clears. |
+| `unit/controller/test_nodesets.py` | Draws latency classes | Stricter |
+| `unit/controller/test_slot_placement.py` | Import | As strict |
+| `unit/controller/test_standbys.py` | Import | As strict |
+| `unit/node/test_cell_client.py` | Expects `is_partial` | As strict |
+| `unit/runs/test_spec_change.py` | Import, new tests | As strict |
+| `unit/transport/test_tcp.py` | Protocol version 3 | As strict |
+| `unit/etcd/samples/new_keys_loans.json` | New fields in the sample of 0.3.0 | **Weaker, restored.** The original is `loans_0.3.0.json`, which `test_added_fields.py` opens. |
+
+## Promises
+
+No promise in `docs/guarantees.md` became weaker. Its new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
+These statements in other pages are weaker than in 0.3.0:
+
+| Page | 0.3.0 | 0.3.1 |
+|---|---|---|
+| `archive.md` | All files are reread daily. | At 20 MB/s, with a day between passes. The rate is unchanged, and no test shows the shortfall. |
+| `archive.md` | `download --dump` had no check for completeness. | It exits with 1 for a partly archived dump, which can stop an existing script. |
+| `processes.md` | `limits.cpus` had no such exception. | It misses CPU time of children whose parent ignores SIGCHLD. `test_limits.py` has an expected failure. |
+| `processes.md` | Every replica yields the CPU to the daemons. | Only those with `api_role: viewer` do. |
+| `monitoring.md`, `run-control.md` | Time before the first record was dead time. | It is omitted, so the same period can have a higher live fraction. |
+| `monitoring.md` | `stale_write_count` had no null case. | It is null while a cell has no controller. |
+| `security.md` | `token revoke admin` had no exception. | In the phase `prepare`, the first one spares the new token. |
+| `store.md` | No such conditions | Commands and lists need a run controller's answer after an API server starts or loses etcd. A first boot can need another server. A recovery's losses wait for every archiver. |
+| `run-control.md`, `configuration.md` | Accepted | `run next` during a deferred pause, and several kinds of `apply`, are refused. |
