@@ -13,3 +13,6 @@ without such a check, because there a dump comes before a run.
 **Test:** `test_spare_space_omits_the_reserve_that_the_drain_adds`.
 
 **Cost:** Such a drain is refused.
+
+In the repeated trial the second drain was refused. The first was accepted, and its copies and larger reserve still let the open run
+fill the disks within the trial, because nothing was being archived.

@@ -144,8 +144,8 @@ class WorkQueue:
             self._expire_timers()
             if self._priorities:
                 self._run_items(lambda: self._ready[WorkPriority.REPORTS], PRIORITY_BUDGET_S)
-                self._run_items(self._select_most_urgent, PRIORITY_BUDGET_S)
                 self._run_items(lambda: self._ready[WorkPriority.QUERIES], QUERY_BUDGET_S)
+                self._run_items(self._select_most_urgent, PRIORITY_BUDGET_S)
                 self._run_items(self._select_oldest, OLDEST_FIRST_BUDGET_S)
             if self._priorities:
                 await asyncio.sleep(0)
