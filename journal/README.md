@@ -153,3 +153,180 @@ A **record** has measurements or findings at the commits that it names, and no d
 | [memory-growth](memory-growth.md) | Why daemons grew in chaos trials. | Record |
 | [two-core-slack](two-core-slack.md) | Making the demo and the tests pass on two cores. | Record |
 | [baseline](baseline.md) | The first figures of `rack-loss`. | Record |
+
+## Bugs of 0.3.0
+
+Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose from another fix. The [README](../README.md#known-issues) lists those that are open.
+
+| File | Subject |
+|---|---|
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.1 cost a failover |
+| [changed-tests-0.3.1](changed-tests-0.3.1.md) | Review of the tests that changed in 0.3.1 |
+| [evidence-review-archive](evidence-review-archive.md) | What the archive's deletions and verdicts rest on |
+| [evidence-review-recovery](evidence-review-recovery.md) | Review: does recovery delete or condemn data on missing evidence? |
+| [evidence-review-storage](evidence-review-storage.md) | Review: what storage does on missing or old evidence |
+| [bug-address-change-waits-for-replicas](bug-address-change-waits-for-replicas.md) | A change of `base_port` kept the daemons down until the replicas had exited |
+| [bug-alert-sender-unconfirmed](bug-alert-sender-unconfirmed.md) | A revoked token or a muted source starts a dump through a new API server |
+| [bug-apply-counts-unavailable-capacity](bug-apply-counts-unavailable-capacity.md) | `apply` counted drained and failed servers as capacity |
+| [bug-apply-hides-changes](bug-apply-hides-changes.md) | `apply` said "No changes" for a real change |
+| [bug-apply-keeps-only-dead-controller](bug-apply-keeps-only-dead-controller.md) | `apply` removed every working controller or API server |
+| [bug-archive-copies-in-one-rack](bug-archive-copies-in-one-rack.md) | Both copies of an archive file were in one rack |
+| [bug-archive-scrub-restarts](bug-archive-scrub-restarts.md) | The archive's scrub started again after each restart |
+| [bug-archiver-drained-before-its-files-are-copied](bug-archiver-drained-before-its-files-are-copied.md) | An archiver counted as drained before its files were copied |
+| [bug-bad-sector-fails-storage-node](bug-bad-sector-fails-storage-node.md) | One bad sector failed a storage node at every start |
+| [bug-bandwidth-divided-among-processes](bug-bandwidth-divided-among-processes.md) | A slot that fitted every server's bandwidth got no owner |
+| [bug-blocked-servers-prevent-loan](bug-blocked-servers-prevent-loan.md) | Room on servers that could not save prevented a loan |
+| [bug-cancelled-drill-hides-dump](bug-cancelled-drill-hides-dump.md) | After an extended drill was cancelled, processes missed its end and the next dump's start |
+| [bug-cell-keeps-copies-in-one-row](bug-cell-keeps-copies-in-one-row.md) | A cell in one power row kept both copies there |
+| [bug-clock-excursion-postdates-commands](bug-clock-excursion-postdates-commands.md) | After a corrected clock error, runs started an hour in the future |
+| [bug-clock-step-blinds-trigger](bug-clock-step-blinds-trigger.md) | After a corrected clock error, the trigger read nothing and was `healthy` |
+| [bug-cold-start-leaves-cell-without-controller](bug-cold-start-leaves-cell-without-controller.md) | After a blackout, a cell with few servers elected no controller |
+| [bug-commands-precede-recovery](bug-commands-precede-recovery.md) | Commands were committed to a store that was not recovered yet |
+| [bug-console-hides-loss-and-replaced-mark](bug-console-hides-loss-and-replaced-mark.md) | The console understated a loss, and replaced a mark silently |
+| [bug-console-safe-while-cut-off](bug-console-safe-while-cut-off.md) | The console called data safe while the control plane was cut off |
+| [bug-copies-in-one-power-row](bug-copies-in-one-power-row.md) | One slow disk put both copies into one power row |
+| [bug-cpu-limit-misses-unwaited-children](bug-cpu-limit-misses-unwaited-children.md) | `limits.cpus` missed children that nobody waits for |
+| [bug-cut-link-makes-cell-unavailable](bug-cut-link-makes-cell-unavailable.md) | One cut link between controller servers refused all runs |
+| [bug-dead-interval-omits-slots](bug-dead-interval-omits-slots.md) | A dead-time interval named only some of the failed slots |
+| [bug-declared-source-cannot-be-muted](bug-declared-source-cannot-be-muted.md) | A declared process that sent false alerts could not be muted |
+| [bug-deposed-controller-loses-move-events](bug-deposed-controller-loses-move-events.md) | A deposed controller lost its latest `slots_moved` events |
+| [bug-destroyed-archiver-cannot-be-removed](bug-destroyed-archiver-cannot-be-removed.md) | A destroyed archiver could not be removed |
+| [bug-disk-path-change-replaces-disk](bug-disk-path-change-replaces-disk.md) | `apply` replaced an undrained disk whose new path differed only in punctuation |
+| [bug-drain-gives-up-only-archive-copy](bug-drain-gives-up-only-archive-copy.md) | `drain` and `apply` gave up the archiver with the only copy |
+| [bug-drain-raises-dump-reserve](bug-drain-raises-dump-reserve.md) | An accepted drain raised the dump reserve above the free space |
+| [bug-drain-waits-for-optional-process](bug-drain-waits-for-optional-process.md) | `drain` waited without end for an optional process |
+| [bug-drain-warning-ignores-cabling](bug-drain-warning-ignores-cabling.md) | The warnings of a drain ignored cabling |
+| [bug-dump-reserve-with-uneven-racks](bug-dump-reserve-with-uneven-racks.md) | With uneven racks, the reserve for two dumps did not hold one |
+| [bug-dump-without-etcd-is-not-shown](bug-dump-without-etcd-is-not-shown.md) | Status showed no dump during one that began without etcd |
+| [bug-duplicate-alert-announces-dump](bug-duplicate-alert-announces-dump.md) | A duplicate alert hid the next dump's start from processes |
+| [bug-duplicate-alert-starts-second-dump](bug-duplicate-alert-starts-second-dump.md) | A repeated alert ID started a second dump |
+| [bug-environments-sent-unencrypted](bug-environments-sent-unencrypted.md) | The environments of declared processes crossed the network unencrypted |
+| [bug-evicted-writer-keeps-alert](bug-evicted-writer-keeps-alert.md) | An evicted writer did not pass on an alert that only its agent held |
+| [bug-excluded-cell-refuses-runs](bug-excluded-cell-refuses-runs.md) | An excluded module whose cell was switched off refused every run |
+| [bug-excluded-slot-blocks-runs](bug-excluded-slot-blocks-runs.md) | One excluded, unreadable slot made a required trigger "behind" |
+| [bug-excluded-slots-hold-capacity](bug-excluded-slots-hold-capacity.md) | Excluded slots kept their readout capacity |
+| [bug-excluded-slots-lower-headroom](bug-excluded-slots-lower-headroom.md) | Excluded slots kept the ring headroom at or below zero |
+| [bug-exit-during-agent-restart](bug-exit-during-agent-restart.md) | A replica's exit while its agent restarted left no record |
+| [bug-export-alters-large-parameters](bug-export-alters-large-parameters.md) | An export altered integer parameters above 2^53 |
+| [bug-export-crashes-on-write-error](bug-export-crashes-on-write-error.md) | `export_data` ended its caller with SIGSEGV on a full disk |
+| [bug-export-test-needs-dump-number](bug-export-test-needs-dump-number.md) | The test of a pending export failed once |
+| [bug-extended-dump-lacks-added-slot](bug-extended-dump-lacks-added-slot.md) | An extended dump lacked a slot that had just been added |
+| [bug-failed-archiver-withdraws-good-files](bug-failed-archiver-withdraws-good-files.md) | One failed archiver disk made the run controller withdraw intact files |
+| [bug-failed-disk-remedy-discards-data](bug-failed-disk-remedy-discards-data.md) | The remedy for a failed disk turned intact data into `storage_lost` |
+| [bug-failed-version-checkpoint-refuses-runs](bug-failed-version-checkpoint-refuses-runs.md) | The checkpoint of a failed version refused all runs |
+| [bug-failing-standbys-alternate](bug-failing-standbys-alternate.md) | Two failing standbys replaced each other at every commit |
+| [bug-fault-spreads-unproven-version](bug-fault-spreads-unproven-version.md) | A fault during a rollout gave the last working replica an unproven version |
+| [bug-fenced-writer-reaches-the-log](bug-fenced-writer-reaches-the-log.md) | Data of retired epochs was committed inside a pause |
+| [bug-follower-epochs-decrease](bug-follower-epochs-decrease.md) | A follower's epochs could decrease |
+| [bug-follower-gets-gap-for-saved-data](bug-follower-gets-gap-for-saved-data.md) | A follower got a `not_requested` gap instead of saved data |
+| [bug-follower-lag-has-wrong-process](bug-follower-lag-has-wrong-process.md) | Each follower's lag was attributed to the process whose name sorts last |
+| [bug-follower-skips-added-slot](bug-follower-skips-added-slot.md) | A follower that was down skipped an added slot's first data |
+| [bug-follower-state-changes-type](bug-follower-state-changes-type.md) | `follower.state` changed the type of a subclass of `str` |
+| [bug-follower-stays-on-cut-off-server](bug-follower-stays-on-cut-off-server.md) | `follow_slots` never left an API server that could not reach storage |
+| [bug-forgotten-token-works-in-election](bug-forgotten-token-works-in-election.md) | A token that a rollback had invalidated worked in each etcd election |
+| [bug-frontend-latency-counts-as-backlog](bug-frontend-latency-counts-as-backlog.md) | A permitted front-end latency disabled auxiliary writers |
+| [bug-frontend-outage-called-storage-lost](bug-frontend-outage-called-storage-lost.md) | Chaos on 0.2.0 recorded 3.58 s as `storage_lost` |
+| [bug-frozen-api-loss-is-alert-late](bug-frozen-api-loss-is-alert-late.md) | Ticks that a frozen API server delayed were `alert_late` |
+| [bug-full-standby-delays-orphan](bug-full-standby-delays-orphan.md) | A full standby leaves a slot unsaved for 3 s |
+| [bug-handover-exceeds-transaction](bug-handover-exceeds-transaction.md) | A handover from many large checkpoints exceeded etcd's transaction size |
+| [bug-hung-agent-loses-dump](bug-hung-agent-loses-dump.md) | A hung agent cost a confirmed slot its whole dump |
+| [bug-hung-api-server-counts-as-working](bug-hung-api-server-counts-as-working.md) | A hung API server counted as working |
+| [bug-ignored-alert-is-not-logged](bug-ignored-alert-is-not-logged.md) | An ignored alert left no event if etcd was down |
+| [bug-io-error-condemns-archive-copies](bug-io-error-condemns-archive-copies.md) | A transient I/O error marked intact archive copies as damaged |
+| [bug-late-overload-warning](bug-late-overload-warning.md) | `degraded` came after the first loss of an overload |
+| [bug-late-request-clears-listener-alarm](bug-late-request-clears-listener-alarm.md) | A late request could clear a listener's newer alarm for good |
+| [bug-lent-disk-has-no-dump-reserve](bug-lent-disk-has-no-dump-reserve.md) | A lent disk reserved nothing for its borrower's dumps |
+| [bug-live-follower-told-saved-ticks-lost](bug-live-follower-told-saved-ticks-lost.md) | A live follower was told that saved ticks were lost |
+| [bug-live-follower-without-frontend-link](bug-live-follower-without-frontend-link.md) | One cut link between an API server and a front-end hid its slots from the trigger |
+| [bug-live-time-after-clock-correction](bug-live-time-after-clock-correction.md) | Live time was unknown after a corrected clock error |
+| [bug-live-time-without-room-for-a-dump](bug-live-time-without-room-for-a-dump.md) | Live time counted disks without room for a dump as live |
+| [bug-liveness-after-adoption](bug-liveness-after-adoption.md) | A hung process was never restarted if its agent restarted first |
+| [bug-loan-does-not-fit-slots](bug-loan-does-not-fit-slots.md) | A large loan took several rounds |
+| [bug-loss-index-grows-without-limit](bug-loss-index-grows-without-limit.md) | A large loss index made scrapes and run commands time out |
+| [bug-lost-token-after-api-restart](bug-lost-token-after-api-restart.md) | A token that etcd has lost works again after an API server restart |
+| [bug-malformed-values-give-server-errors](bug-malformed-values-give-server-errors.md) | Malformed values got status 500 or 503 |
+| [bug-member-change-deadlock](bug-member-change-deadlock.md) | A short power loss after a change of etcd's members left no quorum |
+| [bug-mistyped-host-is-permanent](bug-mistyped-host-is-permanent.md) | A mistyped `host` took a server down for good |
+| [bug-move-applied-after-its-end](bug-move-applied-after-its-end.md) | A refused or finished `move` is applied later |
+| [bug-mute-long-replica-name](bug-mute-long-replica-name.md) | The replica of a process with a long name cannot be muted |
+| [bug-muted-source-starts-dump](bug-muted-source-starts-dump.md) | A muted source started a dump |
+| [bug-nested-notice-stops-listener](bug-nested-notice-stops-listener.md) | A deeply nested message ended every listener |
+| [bug-next-drops-deferred-pause](bug-next-drops-deferred-pause.md) | `run next` dropped a deferred pause |
+| [bug-next-with-configure-is-unconfirmed](bug-next-with-configure-is-unconfirmed.md) | `run next` succeeded before the writers knew of its run |
+| [bug-older-catalogue-lists-replaced-file](bug-older-catalogue-lists-replaced-file.md) | After a rollback, a file that had been archived again was recorded as lost |
+| [bug-only-a-learner-survives](bug-only-a-learner-survives.md) | No leader was elected if only a learner's disk survived |
+| [bug-outage-alarm-is-not-retried](bug-outage-alarm-is-not-retried.md) | The webhook never learned of an outage that ended first |
+| [bug-output-error-exits-as-refused](bug-output-error-exits-as-refused.md) | An applied command exited with 1 if it could not write its output |
+| [bug-partial-dump-download-succeeds](bug-partial-dump-download-succeeds.md) | `download` of a partly archived dump reported success |
+| [bug-partition-blamed-on-frontend](bug-partition-blamed-on-frontend.md) | Two racks that were cut off together recorded their loss as `frontend_down` |
+| [bug-partitioned-server-exceeds-capacity](bug-partitioned-server-exceeds-capacity.md) | A partitioned server saved more slots than its capacity |
+| [bug-power-loss-without-slot-alarm](bug-power-loss-without-slot-alarm.md) | A power loss of most servers raised no alarm for the slots that it stopped |
+| [bug-range-export-of-moved-slot](bug-range-export-of-moved-slot.md) | A time-range export put a moved slot into the wrong module's file |
+| [bug-reboot-undrains-operator-drain](bug-reboot-undrains-operator-drain.md) | The end of a reboot undid an operator's drain |
+| [bug-recovery-applies-stale-bundle](bug-recovery-applies-stale-bundle.md) | Recovery applied the control servers' old bundle |
+| [bug-recovery-forgets-archived-losses](bug-recovery-forgets-archived-losses.md) | An archived, incomplete dump became complete after a recovery |
+| [bug-recovery-marks-archived-lost](bug-recovery-marks-archived-lost.md) | A recovery recorded an archived dump as lost |
+| [bug-refusal-is-not-repeated](bug-refusal-is-not-repeated.md) | A refused command succeeded when its request ID was repeated |
+| [bug-refused-command-applies-later](bug-refused-command-applies-later.md) | A refused `release` deleted the run later |
+| [bug-release-frees-nothing-on-full-disk](bug-release-frees-nothing-on-full-disk.md) | `release` freed nothing on a full archiver disk |
+| [bug-release-retry-reports-no-change](bug-release-retry-reports-no-change.md) | `release` deleted a file and exited with 2 |
+| [bug-released-drill-blocks-dump-export](bug-released-drill-blocks-dump-export.md) | Releasing a drill made a later dump unexportable |
+| [bug-removed-server-keeps-processes](bug-removed-server-keeps-processes.md) | A server that was removed while unreachable kept its processes |
+| [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
+| [bug-removed-witnesses](bug-removed-witnesses.md) | An outage became `ring_overrun` once a writer's first witnesses were removed |
+| [bug-repair-test-omitted-health](bug-repair-test-omitted-health.md) | The test of three replicas no longer required `at_risk` |
+| [bug-repair-waits-for-hung-target](bug-repair-waits-for-hung-target.md) | Repair waited for a wiped node that took no copy |
+| [bug-repeat-returns-other-result](bug-repeat-returns-other-result.md) | A repeated command returned the outcome of another operator's command |
+| [bug-replica-endpoints-stale](bug-replica-endpoints-stale.md) | A declared process could not send alerts after the `api` role had moved |
+| [bug-replica-stays-on-full-disk](bug-replica-stays-on-full-disk.md) | A replica on a full file system never started, and never moved |
+| [bug-replicas-stay-in-one-rack](bug-replicas-stay-in-one-rack.md) | Replicas that failures had put in one rack stayed there |
+| [bug-restart-never-delivered](bug-restart-never-delivered.md) | `restart process` succeeds, and the process never restarts |
+| [bug-restart-request-id-reuse](bug-restart-request-id-reuse.md) | A reused request ID reported a restart that did not happen |
+| [bug-restarted-writers-wait-for-slots](bug-restarted-writers-wait-for-slots.md) | Restarted writers waited for their slots |
+| [bug-restore-ends-open-run](bug-restore-ends-open-run.md) | A restore before the recovery ended the open run in the past |
+| [bug-restore-into-new-installation](bug-restore-into-new-installation.md) | A restore on a new installation left the logs empty |
+| [bug-restore-keeps-truncated-run](bug-restore-keeps-truncated-run.md) | A newer backup did not repair a run that an older one had truncated |
+| [bug-restore-revives-deleted-records](bug-restore-revives-deleted-records.md) | A restore revived a removed tag and a cleared loss |
+| [bug-restored-runs-are-not-loaded](bug-restored-runs-are-not-loaded.md) | Controllers and API servers never loaded restored runs |
+| [bug-returned-archive-copy-is-ignored](bug-returned-archive-copy-is-ignored.md) | Archive files that were away for a few seconds stayed lost |
+| [bug-returned-lost-node-is-no-source](bug-returned-lost-node-is-no-source.md) | A disk that was declared lost and worked again could not supply its data |
+| [bug-returning-disk-archives-ticks-twice](bug-returning-disk-archives-ticks-twice.md) | A returning archiver disk put a run into the archive twice |
+| [bug-returning-only-copy-deleted](bug-returning-only-copy-deleted.md) | A returning archiver's only copy of a dump was deleted |
+| [bug-revocation-not-written-back](bug-revocation-not-written-back.md) | A revocation that etcd had lost never reached a new API server |
+| [bug-revoked-token-commits](bug-revoked-token-commits.md) | A revoked token committed commands |
+| [bug-revoking-admin-revokes-replacement](bug-revoking-admin-revokes-replacement.md) | Revoking `admin` after the phase `prepare` also revoked its replacement |
+| [bug-rollback-forgets-loan](bug-rollback-forgets-loan.md) | After a rollback, a lender could fill room that it had lent |
+| [bug-rollback-loses-release](bug-rollback-loses-release.md) | After a rollback, a released run was listed as lost |
+| [bug-rollback-reports-released](bug-rollback-reports-released.md) | After a rollback, intact data was called released |
+| [bug-rollover-stale-override](bug-rollover-stale-override.md) | A rollover started runs with parameters that their type refuses |
+| [bug-shared-client-loses-alert](bug-shared-client-loses-alert.md) | A client with over 100 waiting reads could not send an alert |
+| [bug-short-stalls-add-up-to-eviction](bug-short-stalls-add-up-to-eviction.md) | Short stalls added up to an eviction |
+| [bug-slot-queries-starve-in-failover](bug-slot-queries-starve-in-failover.md) | Reads of `/slots` hung after the loss of a rack or row |
+| [bug-slot-readded-to-other-partition](bug-slot-readded-to-other-partition.md) | A slot that returned in another partition left its run with ticks that nobody captured |
+| [bug-slow-archiver-stops-trims](bug-slow-archiver-stops-trims.md) | One slow archiver of three stopped all trims |
+| [bug-slow-disk-stays-in-nodeset](bug-slow-disk-stays-in-nodeset.md) | A very slow disk stayed in its nodesets |
+| [bug-slow-server-stays-standby](bug-slow-server-stays-standby.md) | A server that was evicted as too slow stayed a standby |
+| [bug-slow-writers-without-control-plane](bug-slow-writers-without-control-plane.md) | Slow writers lost data beside idle servers while the control plane was down |
+| [bug-starved-archivers-never-catch-up](bug-starved-archivers-never-catch-up.md) | Archivers that are all short of CPU time never catch up (open) |
+| [bug-starved-controller-test-order](bug-starved-controller-test-order.md) | The test of starved controllers depended on the order of events |
+| [bug-starved-controllers-depose-each-other](bug-starved-controllers-depose-each-other.md) | Controllers that were all short of CPU time kept deposing each other |
+| [bug-stop-after-outage-ignores-dump](bug-stop-after-outage-ignores-dump.md) | A timed or deferred stop landed inside an acknowledged dump |
+| [bug-stop-inside-isolated-dump](bug-stop-inside-isolated-dump.md) | A stop landed inside a dump whose alert only an unreachable agent held |
+| [bug-storage-fills-without-alarm](bug-storage-fills-without-alarm.md) | A dump left a run without space, with no alarm before |
+| [bug-store-recover-unconfirmed-token](bug-store-recover-unconfirmed-token.md) | `store recover` does not confirm its token |
+| [bug-surplus-copy-deleted-unchecked](bug-surplus-copy-deleted-unchecked.md) | A surplus archive copy was deleted without a check of the one that stays |
+| [bug-test-notice-starts-dump](bug-test-notice-starts-dump.md) | A notice with `alert_type: TEST_COINC_MSG` started a real dump |
+| [bug-timeout-skips-history-pruning](bug-timeout-skips-history-pruning.md) | One timeout skipped the pruning of history |
+| [bug-transitions-follow-failed-declaration](bug-transitions-follow-failed-declaration.md) | After a halted rollout, the good version got the transitions of the failed declaration |
+| [bug-trigger-starved-at-niceness-10](bug-trigger-starved-at-niceness-10.md) | A replacement trigger at niceness 10 sent its alert too late |
+| [bug-unadopted-stale-replica](bug-unadopted-stale-replica.md) | A replica whose monitor stalled at the agent's start kept running beside its replacement |
+| [bug-unconfirmed-move-has-no-event](bug-unconfirmed-move-has-no-event.md) | A move that etcd did not confirm had no event |
+| [bug-unknown-cell-shown-as-zero](bug-unknown-cell-shown-as-zero.md) | A cell without a controller was shown as zero and down |
+| [bug-unknown-cell-suppresses-alarms](bug-unknown-cell-suppresses-alarms.md) | While one cell was off, no alarm cleared |
+| [bug-unknown-move-is-called-refused](bug-unknown-move-is-called-refused.md) | A `move` that was reported as refused moved slots |
+| [bug-unreadable-agent-cache](bug-unreadable-agent-cache.md) | A read error on `agent.json.gz` ended every new agent |
+| [bug-unreadable-backlog-delays-trigger](bug-unreadable-backlog-delays-trigger.md) | An unreadable archived range delayed every batch of a follower |
+| [bug-uptime-counts-time-before-existence](bug-uptime-counts-time-before-existence.md) | Uptime counted the time before a slot or the cluster existed |
+| [bug-version-good-before-replay](bug-version-good-before-replay.md) | A version that never finished `configure` became the good version |
+| [bug-wiped-member-founds-second-store](bug-wiped-member-founds-second-store.md) | One wiped disk created a second etcd cluster |
+| [bug-writer-exits-isolate-all-slots](bug-writer-exits-isolate-all-slots.md) | Repeated exits of all writers left half of the slots without an owner |

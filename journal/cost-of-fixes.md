@@ -1,0 +1,15 @@
+# What the fixes of 0.3.1 cost a failover
+
+`runctl bench rack-loss --trials 1` on `lab`, alone on a 32-core AMD EPYC virtual machine, alternated three times between eb3f2df and
+96667ce. That commit has most of the fixes, but not the queries' budget in the work queue or the triggers' CPU priority. Each trial had its
+own seed. None lost data or moved a healthy slot, and all passed the audit. In the third pair, the peak was the look-back's own.
+
+| Figure | eb3f2df | 96667ce |
+|---|---|---|
+| Peak unsaved age | 0.28, 0.19, 0.94 s | 0.22, 0.20, 0.99 s |
+| Promotion | 3.9, 4.0, 3.6 s | 4.1, 4.0, 3.7 s |
+| Status p99 | 0.57, 0.07, 0.10 s | 0.07, 0.78, 0.24 s |
+| Cores of the cluster | 14.8, 14.9, 14.8 | 14.4, 13.9, 14.5 |
+| Cores of the controller | 0.49, 0.52, 0.40 | 0.55, 0.51, 0.48 |
+
+Three trials show no difference. The costs are in availability: more commands wait or are refused without evidence. Each bug's file names its own.
