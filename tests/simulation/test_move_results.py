@@ -48,3 +48,20 @@ def test_delayed_attempt_of_a_finished_move_does_not_undo_a_move_back():
         assert read_origin(cluster).server == origin.server
 
     run_script(play_script)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the repeat of a move with an unknown outcome undoes a later move back"
+)
+def test_retry_of_an_applied_move_without_a_result_does_not_undo_a_move_back():
+    async def play_script(cluster, operator):
+        origin = read_origin(cluster)
+        message = MoveSlots([0], None, "operator", origins=[origin], command_key=COMMAND_KEY)
+        store_command(cluster)
+        await operator.controller.call(message)
+        await operator.controller.call(MoveSlots([0], origin.server, "operator"))
+        with contextlib.suppress(RefusedError):
+            await operator.controller.call(message)
+        assert read_origin(cluster).server == origin.server
+
+    run_script(play_script)

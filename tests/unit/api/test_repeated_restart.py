@@ -1,5 +1,7 @@
 """The retry of a `restart process` whose outcome is unknown."""
 
+import pytest
+
 from runctl.transport.errors import RefusedError
 from tests.unit.api.test_every_command import Command
 
@@ -12,3 +14,12 @@ def test_retry_restarts_nothing_during_a_dump(api):
     command.controller_error = None
     api.client.send_alert()
     assert (command.send_request()[0], len(command.controller_changes)) == (504, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the event log lists a restart that reached no agent")
+def test_undelivered_restart_has_no_event(api):
+    command = Command(api, "/processes/{name}/restart")
+    command.allow_request()
+    command.controller_error = RefusedError("the agent is unreachable")
+    command.send_request()
+    assert not api.client.list_events(kind="process_restarted")
