@@ -32,7 +32,7 @@ class HistoryServer:
             files = await asyncio.to_thread(read_released_files, self._repository.directory.parent)
         page = files[request.start_index : request.start_index + _PAGE_SIZE]
         self._released_files = files if page else None
-        return ReleaseLogPage(page)
+        return ReleaseLogPage(page, () if page else await self._repository.list_vanished_files())
 
     async def _read_file_losses(self, _: Connection, request: ReadFileLosses) -> FileLosses:
         file = self._repository.get_published_file(request.name)

@@ -182,6 +182,16 @@ class FileRepository:
             self.verified_modification_times.pop(name, None)
         self._set_copy(name, None)
 
+    async def list_vanished_files(self) -> tuple[ArchiveFile, ...]:
+        """Return the files that have a manifest, but are not in `copies`."""
+
+        def read_manifests(listed_names: set[str]) -> tuple[ArchiveFile, ...]:
+            paths = (path for path in self._manifest_directory.glob("[!.]*.json") if path.stem not in listed_names)
+            return tuple(filter(None, map(_read_manifest, paths)))
+
+        async with self._lock:
+            return await asyncio.to_thread(read_manifests, set(self.copies))
+
     async def load_returned_copies(self) -> None:
         """Add the copies whose data file or manifest has appeared. Unless it is unchanged, each needs a check."""
         async with self._lock:

@@ -7,6 +7,8 @@ from runctl.protocol.base import Message, Request
 
 class ReleaseLogPage(Message):
     files: list[ArchiveFile]
+    # Only in the last page: the files of which the archiver has a manifest, but no data file.
+    vanished_files: tuple[ArchiveFile, ...] = ()
 
 
 class ReadReleaseLog(Request[ReleaseLogPage]):

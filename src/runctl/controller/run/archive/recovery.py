@@ -82,7 +82,10 @@ class ArchiveRecovery:
             await self._repeat_releases()
         await self._copies.reconcile_copies()
         # One silent archiver may hold a file's last copy, if another has lost its disk.
-        self._has_catalogued_files |= read_count >= member_count
+        if read_count >= member_count:
+            if not self.is_catalogue_complete:
+                await self._catalogue_vanished_files()
+            self._has_catalogued_files = True
         if self._needs_releases() and read_count >= member_count:
             await self._withdraw_replaced_files()
         if self._view.get() is None or read_count == len(current):
@@ -115,6 +118,15 @@ class ArchiveRecovery:
             and self._has_no_copy(file)
         ]
         await self._commit_states(released, FileState.RELEASED)
+
+    async def _catalogue_vanished_files(self) -> None:
+        """Without an entry, the ticks of a file on an unmounted volume become losses that its return cannot cancel."""
+        released = collect_log_ranges(self._releases.list_ranges())
+        for _, file in sorted(self._releases.vanished_files.items(), reverse=True):
+            is_released = not _subtract_covered(iterate_log_ranges(file.stream, file.ranges), released)
+            if not (is_released or file.name in self._catalogue.files or self._catalogue.list_overlapping_files(file)):
+                await self._catalogue.commit_files({file.name: file})
+            await asyncio.sleep(0)
 
     async def _withdraw_replaced_files(self) -> None:
         """An older catalogue can list a file that has since been withdrawn, and archived under another name."""

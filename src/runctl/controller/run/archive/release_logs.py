@@ -26,6 +26,7 @@ class ReleaseLogs:
 
     def __post_init__(self) -> None:
         self.files: dict[str, ArchiveFile] = {}
+        self.vanished_files: dict[str, ArchiveFile] = {}
         self._ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
         # By archiver, the connection over which its log was read. One that reconnects may have another disk.
         self._read_connections: dict[str, Connection] = {}
@@ -57,12 +58,13 @@ class ReleaseLogs:
     async def _read_log(self, view: ArchiverView) -> None:
         if (connection := view.member.connection) is None:
             return
-        index = 0
+        names: list[str] = []
         try:
-            while files := (await connection.call(ReadReleaseLog(index), DISK_CALL_TIMEOUT_S)).files:
-                self.add_files(files)
-                index += len(files)
+            while (page := await connection.call(ReadReleaseLog(len(names)), DISK_CALL_TIMEOUT_S)).files:
+                self.add_files(page.files)
+                names += [file.name for file in page.files]
         except TransportError as error:
             logger.info("cannot read the release log of %s: %s", view.member.node.name, error)
         else:
+            self.vanished_files.update({file.name: file for file in page.vanished_files})
             self._read_connections[view.member.node.name] = connection

@@ -1,0 +1,51 @@
+"""What a recovery learns from the manifests and release logs in real archiver directories."""
+
+from types import SimpleNamespace
+
+from runctl.archive.history_server import HistoryServer
+from runctl.model.gaps import GapReason
+from runctl.protocol.archive import CopyState
+from runctl.transport.connection import Router
+from tests.support.storage_node import run_in_loop
+from tests.unit.archive.test_transfers import open_repository
+from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
+from tests.unit.controller.test_archive_recovery import add_copies, start_recovery
+
+
+def connect_archiver(view, directory):
+    repository, router = open_repository(directory), Router()
+    HistoryServer(repository, None).add_handlers(router)
+    view.member.connection = SimpleNamespace(call=lambda request, _: router.dispatch_message(None, request))
+    return repository
+
+
+def connect_archivers(surface, directory):
+    return [connect_archiver(view, directory / view.member.node.server.name) for view in surface.views]
+
+
+async def publish_file(repository, file):
+    repository.get_path(file.name, CopyState.STAGED).touch()
+    await repository.stage_copy(file)
+    await repository.change_state(file.name, CopyState.STAGED, CopyState.PUBLISHED)
+
+
+@run_in_loop
+async def test_recovery_catalogues_a_vanished_file_unless_it_was_replaced_or_released(tmp_path):
+    surface, replaced, released = Surface(), build_file("old.hdf5", 100, 200), build_file("released.hdf5", 200, 300)
+    first, second, _ = connect_archivers(surface, tmp_path)
+    for file in (FILE, replaced, released):
+        await publish_file(first, file)
+        first.get_path(file.name).unlink()
+        first.forget_vanished_copy(file.name)
+    await publish_file(second, released)
+    await second.delete_copy(released.name, is_released=True)
+    add_copies(surface, build_file("new.hdf5", 100, 200))
+    recovery = await start_recovery(surface)
+    await recovery._releases.read_logs()
+    for _ in range(2):
+        await recovery.reconcile_catalogue()
+    assert sorted(surface.catalogue.files) == [FILE.name, "new.hdf5"]
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+    add_copies(surface, FILE)
+    await recovery.reconcile_catalogue()
+    assert surface.list_loss_reasons() == []
