@@ -8,7 +8,7 @@ from runctl.archive.repository import FileRepository, read_released_files
 from runctl.archive.scrub import Scrubber
 from runctl.model.archive import ArchiveFile, iterate_log_ranges
 from runctl.model.gaps import LogGap
-from runctl.protocol.archive_history import FileLosses, ReadFileLosses, ReadReleaseLog, ReleaseLogPage
+from runctl.protocol.archive_history import ExtendReleaseLog, FileLosses, ReadFileLosses, ReadReleaseLog, ReleaseLogPage
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
@@ -24,6 +24,7 @@ class HistoryServer:
 
     def add_handlers(self, router: Router) -> None:
         router.add(ReadReleaseLog, self._read_release_log)
+        router.add(ExtendReleaseLog, self._extend_release_log)
         router.add(ReadFileLosses, self._read_file_losses)
 
     async def _read_release_log(self, _: Connection, request: ReadReleaseLog) -> ReleaseLogPage:
@@ -33,6 +34,12 @@ class HistoryServer:
         page = files[request.start_index : request.start_index + _PAGE_SIZE]
         self._released_files = files if page else None
         return ReleaseLogPage(page, () if page else await self._repository.list_vanished_files())
+
+    async def _extend_release_log(self, _: Connection, request: ExtendReleaseLog) -> None:
+        try:
+            await self._repository.extend_release_log(request.files)
+        except OSError as error:
+            raise RefusedError(f"cannot append to the release log: {error}") from error
 
     async def _read_file_losses(self, _: Connection, request: ReadFileLosses) -> FileLosses:
         file = self._repository.get_published_file(request.name)

@@ -221,6 +221,13 @@ class FileRepository:
                 await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
                 await asyncio.to_thread(self._log_releases)
 
+    async def extend_release_log(self, files: list[ArchiveFile]) -> None:
+        """Append those of `files` that the log lacks. No copy is deleted."""
+        logged_names = {file.name for file in await asyncio.to_thread(read_released_files, self.directory.parent)}
+        if missing := [file for file in files if file.name not in logged_names]:
+            async with self._lock:
+                await asyncio.to_thread(self._log_release, *missing)
+
     def _write_manifest(self, file: ArchiveFile) -> None:
         write_file_atomically(self._get_manifest_path(file.name), msgspec.json.encode(_Manifest(FORMAT_VERSION, file)))
 
@@ -262,12 +269,12 @@ class FileRepository:
             del self._unlogged_releases[path]
             path.unlink(missing_ok=True)
 
-    def _log_release(self, file: ArchiveFile) -> None:
+    def _log_release(self, *files: ArchiveFile) -> None:
         with self._release_log_path.open("a+b") as log:
             # A crash or a full disk can leave an incomplete last line, which would make the next one unreadable.
             if (size := log.tell()) and os.pread(log.fileno(), 1, size - 1) != b"\n":
                 log.truncate(self._release_log_path.read_bytes().rfind(b"\n") + 1)
-            log.write(msgspec.json.encode(_Manifest(FORMAT_VERSION, file)) + b"\n")
+            log.writelines(msgspec.json.encode(_Manifest(FORMAT_VERSION, file)) + b"\n" for file in files)
             log.flush()
             os.fsync(log.fileno())
         sync_directory(self._release_log_path.parent)

@@ -2,7 +2,7 @@
 
 from runctl.model.archive import ArchiveFile
 from runctl.model.gaps import LogGap
-from runctl.protocol.base import Message, Request
+from runctl.protocol.base import Done, Message, Request
 
 
 class ReleaseLogPage(Message):
@@ -15,6 +15,12 @@ class ReadReleaseLog(Request[ReleaseLogPage]):
     """The pages must be read in order from 0. The last one is empty."""
 
     start_index: int
+
+
+class ExtendReleaseLog(Request[Done]):
+    """Durably append those of `files` that the log lacks."""
+
+    files: list[ArchiveFile]
 
 
 class FileLosses(Message):

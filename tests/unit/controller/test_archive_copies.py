@@ -77,7 +77,11 @@ class Surface:
         for member in membership.list_members(NodeKind.ARCHIVER):
             now = asyncio.get_running_loop().time()
             pool.views[member.node.name] = ArchiverView(
-                member, now, report=SimpleNamespace(free_bytes=1, capacity_bytes=1, error=""), is_current=True
+                member,
+                now,
+                report=SimpleNamespace(free_bytes=1, capacity_bytes=1, error=""),
+                is_current=True,
+                logged_release_names=set(),
             )
         self.views = list(pool.views.values())
         self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)

@@ -1,14 +1,18 @@
 """What a recovery learns from the manifests and release logs in real archiver directories."""
 
+import asyncio
 from types import SimpleNamespace
 
 from runctl.archive.history_server import HistoryServer
+from runctl.archive.repository import read_released_files
+from runctl.controller.run.archive.recovery import ArchiveRecovery
 from runctl.model.gaps import GapReason
 from runctl.protocol.archive import CopyState
 from runctl.transport.connection import Router
 from tests.support.storage_node import run_in_loop
 from tests.unit.archive.test_transfers import open_repository
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
+from tests.unit.controller.test_archive_drain import drain_servers
 from tests.unit.controller.test_archive_recovery import add_copies, start_recovery
 
 
@@ -49,3 +53,27 @@ async def test_recovery_catalogues_a_vanished_file_unless_it_was_replaced_or_rel
     add_copies(surface, FILE)
     await recovery.reconcile_catalogue()
     assert surface.list_loss_reasons() == []
+
+
+@run_in_loop
+async def test_release_records_reach_other_archivers_before_a_drain_ends_and_reach_a_new_disk(tmp_path):
+    async def wait_for_condition(is_met):
+        deadline = asyncio.get_running_loop().time() + 30
+        while not is_met():
+            assert asyncio.get_running_loop().time() < deadline
+            await asyncio.sleep(0.02)
+
+    surface = Surface()
+    repository, *_ = connect_archivers(surface, tmp_path)
+    await publish_file(repository, FILE)
+    await repository.delete_copy(FILE.name, is_released=True)
+    parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
+    recovery = ArchiveRecovery(*parts)
+    await recovery._releases.read_logs()
+    assert await drain_servers(surface, "a")
+    task = asyncio.create_task(recovery.run())
+    await wait_for_condition(lambda: not list(surface.reconciler.list_drain_blockers("a")))
+    assert [read_released_files(tmp_path / name) for name in "abc"] == 3 * [[FILE]]
+    connect_archiver(surface.views[1], tmp_path / "new")
+    await wait_for_condition(lambda: read_released_files(tmp_path / "new") == [FILE])
+    task.cancel()

@@ -53,6 +53,8 @@ class ArchiverView:
     verified_names: set[str] = field(default_factory=set)
     # The files for the next polls' `missing_files`, oldest first.
     missing_files: dict[str, ArchiveFile] = field(default_factory=dict)
+    # The files in its release log, or None until that has been read.
+    logged_release_names: set[str] | None = None
     order_added: Signal = field(default_factory=Signal)
     # Unlike `task`, these two outlast a failed poll.
     timed_task: WriteTask | CopyTask | None = None

@@ -116,6 +116,13 @@ class CopyReconciler:
             elif count := self._count_unevacuated_files(view):
                 copies = format_count(self._count_expected_copies(), "checked copy", "checked copies")
                 yield f"it waits for {copies} of {format_count(count, 'archive file')} on other archivers"
+            elif view.is_current and self._is_leaving(view) and not self._is_release_log_replicated(view):
+                yield "it waits until other archivers have its records of released files"
+
+    def _is_release_log_replicated(self, view: ArchiverView) -> bool:
+        names = view.logged_release_names
+        others = [other.logged_release_names or set() for other in self._list_remaining_views()]
+        return names is not None and (not names or sum(map(names.issubset, others)) >= self._count_expected_copies())
 
     def _is_leaving(self, view: ArchiverView) -> bool:
         """An operator's drain may precede a removal. A server that `runctl reboot` drains returns with its files."""

@@ -78,15 +78,16 @@ class ArchiveRecovery:
         member_count = len(self._pool.list_members())
         current = [view for view in self._pool.views.values() if view.is_current]
         read_count = sum(map(self._releases.has_read_log, current))
+        files = [file for name in sorted(self._catalogue.unsettled_names) if (file := self._catalogue.files.get(name))]
+        self._releases.add_files(file for file in files if file.state is FileState.RELEASED)
         if self._needs_releases():
-            await self._repeat_releases()
+            await self._repeat_releases(files)
         await self._copies.reconcile_copies()
         # One silent archiver may hold a file's last copy, if another has lost its disk.
-        if read_count >= member_count:
+        if self._needs_releases() and read_count >= member_count:
             if not self.is_catalogue_complete:
                 await self._catalogue_vanished_files()
             self._has_catalogued_files = True
-        if self._needs_releases() and read_count >= member_count:
             await self._withdraw_replaced_files()
         if self._view.get() is None or read_count == len(current):
             await self._losses.reconcile_losses()
@@ -94,8 +95,8 @@ class ArchiveRecovery:
 
     async def run(self) -> None:
         while True:
-            if self._needs_releases():
-                await self._releases.read_logs()
+            await self._releases.read_logs()
+            await self._releases.replicate_logs()
             if (rebuild := self._view.get()) is not None and self._has_catalogued_files:
                 with contextlib.suppress(StoreUnavailableError, TransportError):
                     await self._examine_trimmed_ticks(rebuild)
@@ -105,9 +106,7 @@ class ArchiveRecovery:
         """An archiver that returns can show that a lost file, or ticks without a file, were released."""
         return self._view.get() is not None or bool(self._losses.get_losses())
 
-    async def _repeat_releases(self) -> None:
-        files = [file for name in sorted(self._catalogue.unsettled_names) if (file := self._catalogue.files.get(name))]
-        self._releases.add_files(file for file in files if file.state is FileState.RELEASED)
+    async def _repeat_releases(self, files: list[ArchiveFile]) -> None:
         # A copy that exists is kept, because an operator may have put it back since.
         released = [
             file

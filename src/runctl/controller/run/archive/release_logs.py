@@ -13,11 +13,13 @@ from runctl.model.slot_ranges import SlotRanges
 from runctl.model.ticks import TickRange, merge_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.archive import StreamRanges
-from runctl.protocol.archive_history import ReadReleaseLog
+from runctl.protocol.archive_history import ExtendReleaseLog, ReadReleaseLog
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
+
+_FILES_PER_REQUEST = 500
 
 
 @dataclass(eq=False)
@@ -55,6 +57,25 @@ class ReleaseLogs:
         views = [view for view in self._pool.views.values() if view.is_current and not self.has_read_log(view)]
         await asyncio.gather(*map(self._read_log, views))
 
+    async def replicate_logs(self) -> None:
+        """Give every archiver every record. Otherwise a release is forgotten with the disks that held the file."""
+        views = [view for view in self._pool.views.values() if view.is_current and self.has_read_log(view)]
+        await asyncio.gather(*map(self._extend_log, views))
+
+    async def _extend_log(self, view: ArchiverView) -> None:
+        connection, logged_names = self._read_connections[view.member.node.name], view.logged_release_names
+        if logged_names is None or len(logged_names) == len(self.files):
+            return
+        # A holder logs the release when it deletes its copy.
+        names = sorted(self.files.keys() - logged_names - view.copies.keys())
+        try:
+            for index in range(0, len(names), _FILES_PER_REQUEST):
+                batch = names[index : index + _FILES_PER_REQUEST]
+                await connection.call(ExtendReleaseLog([self.files[name] for name in batch]), DISK_CALL_TIMEOUT_S)
+                logged_names.update(batch)
+        except TransportError as error:
+            logger.info("cannot extend the release log of %s: %s", view.member.node.name, error)
+
     async def _read_log(self, view: ArchiverView) -> None:
         if (connection := view.member.connection) is None:
             return
@@ -66,5 +87,6 @@ class ReleaseLogs:
         except TransportError as error:
             logger.info("cannot read the release log of %s: %s", view.member.node.name, error)
         else:
+            view.logged_release_names = set(names)
             self.vanished_files.update({file.name: file for file in page.vanished_files})
             self._read_connections[view.member.node.name] = connection
