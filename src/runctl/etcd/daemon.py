@@ -49,7 +49,7 @@ from runctl.etcd.rpc import EtcdMember, RangeResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
-from runctl.model.spec import ServerSpec
+from runctl.model.spec import NodeSpec, ServerSpec
 from runctl.node.context import NodeContext
 from runctl.node.peer_specs import fetch_peer_specs
 from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState, RaftPosition, SkipAbsentMembers
@@ -91,6 +91,7 @@ class EtcdSupervisor:
         self._maintenance = Maintenance(store, self._server, settings)
         self._report = MemberReport(server=self._server.name, state=MemberState.WAITING, nonce="")
         self._adopt_members(context.spec.generation, list_member_servers(context.spec))
+        self._newest_spec = context.spec
         self._spec_revision = 0
         self._skipped_servers: list[str] = []
         self._running_nonces: dict[str, str] = {}
@@ -126,18 +127,25 @@ class EtcdSupervisor:
                     await asyncio.to_thread(self._process.resolve_binary)
 
     async def follow_agents(self) -> None:
-        """An agent stops a removed member at once. If the quorum fails just then, only agents know the new members."""
-        controller_servers = [node.server for node in self._context.spec.list_controllers()]
+        """An agent stops a removed member at once. If the quorum fails just then, only agents know the new members.
+
+        The agents of servers that this server's bundle lacks register with the run controllers, which relay their spec.
+        """
         with closing(PeerPool(self._context.network)) as peers:
             while True:
                 await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                 if self._report.state is MemberState.WAITING and not self._store.monitor.route:
-                    await self._ask_agents(peers, [*controller_servers, *self._report.member_servers])
+                    controllers = self._newest_spec.list_controllers()
+                    servers = [*(node.server for node in controllers), *self._report.member_servers]
+                    await self._ask_agents(peers, servers, controllers)
 
-    async def _ask_agents(self, peers: PeerPool, servers: list[ServerSpec]) -> int:
+    async def _ask_agents(
+        self, peers: PeerPool, servers: list[ServerSpec], controllers: Iterable[NodeSpec] = ()
+    ) -> int:
         """Adopt the members of a newer spec, and return the number of agents that have answered."""
-        answer_count, spec = await fetch_peer_specs(peers, servers, self._report.spec_generation)
-        if spec:
+        answer_count, spec = await fetch_peer_specs(peers, servers, self._newest_spec.generation, controllers)
+        if spec and spec.generation > self._newest_spec.generation:
+            self._newest_spec = spec
             self._adopt_members(spec.generation, list_member_servers(spec))
         return answer_count
 
@@ -147,7 +155,7 @@ class EtcdSupervisor:
         The controllers wait for a server without etcd under the same condition, so this delays no first boot.
         """
         peer_urls = self._get_declared_peer_urls()
-        others = [server for server in self._context.spec.servers if server.name not in peer_urls]
+        others = [server for server in self._newest_spec.servers if server.name not in peer_urls]
         answer_count = await self._ask_agents(
             self._peers, random.sample(others, min(len(others), MAX_ASKED_AGENT_COUNT))
         )

@@ -1,11 +1,11 @@
-"""Asks other servers' agents for the applied spec. Unlike the controllers, they answer without etcd."""
+"""Asks agents and run controllers for the applied spec that they have cached, which needs no etcd."""
 
 import asyncio
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, ServerSpec, list_server_nodes
+from runctl.model.identifiers import Address, NodeKind
+from runctl.model.spec import ClusterSpec, NodeSpec, ServerSpec, list_server_nodes
 from runctl.node.spec_codec import unpack_spec
 from runctl.protocol.processes import GetCachedSpec
 from runctl.transport.errors import TransportError
@@ -19,16 +19,18 @@ class PeerSpecs(NamedTuple):
     newer_spec: ClusterSpec | None
 
 
-async def fetch_peer_specs(peers: PeerPool, servers: Iterable[ServerSpec], known_generation: int) -> PeerSpecs:
-    """Return how many agents of `servers` have answered, and their newest spec above `known_generation`."""
+async def fetch_peer_specs(
+    peers: PeerPool, servers: Iterable[ServerSpec], known_generation: int, controllers: Iterable[NodeSpec] = ()
+) -> PeerSpecs:
+    """Return the answer count of `controllers` and the agents of `servers`, and their newest spec, if newer."""
 
-    async def fetch_packed_spec(server: ServerSpec) -> bytes | None:
-        [agent] = list_server_nodes(server, NodeKind.AGENT)
+    async def fetch_packed_spec(address: Address) -> bytes | None:
         try:
-            return (await peers.call(agent.address, GetCachedSpec(known_generation), QUERY_TIMEOUT_S)).data
+            return (await peers.call(address, GetCachedSpec(known_generation), QUERY_TIMEOUT_S)).data
         except TransportError:
             return None
 
-    replies = await asyncio.gather(*map(fetch_packed_spec, {server.name: server for server in servers}.values()))
+    agents = [agent for server in servers for agent in list_server_nodes(server, NodeKind.AGENT)]
+    replies = await asyncio.gather(*map(fetch_packed_spec, {node.address for node in (*agents, *controllers)}))
     newest = max(map(unpack_spec, set(filter(None, replies))), key=lambda spec: spec.generation, default=None)
     return PeerSpecs(sum(reply is not None for reply in replies), newest)

@@ -8,9 +8,9 @@ from runctl.controller.servers.membership import Membership
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.node.signals import Signal
-from runctl.node.spec_codec import unpack_spec
+from runctl.node.spec_codec import pack_spec, unpack_spec
 from runctl.protocol.membership import Register
-from runctl.protocol.processes import GetCachedSpec
+from runctl.protocol.processes import GetCachedSpec, PackedSpec
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
 
@@ -34,6 +34,10 @@ class AgentSpecs:
 
     def get_newest_spec(self) -> ClusterSpec:
         return max(self._membership.cluster_spec, self._fetched_spec, key=lambda spec: spec.generation)
+
+    def get_cached_spec(self, _: Connection, request: GetCachedSpec) -> PackedSpec:
+        spec = self.get_newest_spec()
+        return PackedSpec(pack_spec(spec) if spec.generation > request.known_generation else b"")
 
     def accept_unknown_agent(self, connection: Connection, registration: Register) -> bool:
         """Return whether a newer spec may list the sender. If so, `run` asks it for that and closes `connection`."""

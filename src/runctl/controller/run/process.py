@@ -18,6 +18,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.protocol.membership import HighWaterMarks, NodeExit, Register
+from runctl.protocol.processes import GetCachedSpec
 from runctl.transport.connection import Connection
 
 
@@ -27,6 +28,7 @@ class RunController(Controller[RunWitness]):
         # The checkpoints and the archive's losses, which no cell needs.
         self._own_mirror = Mirror(store, RUN_CONTROLLER_KEYS)
         self._agent_specs = AgentSpecs(self._membership, self._accept_agent_spec)
+        self.add(GetCachedSpec, self._agent_specs.get_cached_spec)
         self.add(NodeExit, self._record_exit)
 
     def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
