@@ -20,9 +20,10 @@ from runctl.node.cell_client import CellClient, ControlPlaneClient
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, PollArchiver, WriteTask
+from runctl.protocol.archive import ArchiverReport, CheckArchiveVolume, CopyState, CopyTask, PollArchiver, WriteTask
 from runctl.protocol.cells import CellDirectory
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
 from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
@@ -74,6 +75,12 @@ class Archiver:
             if self._runner:
                 await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
+
+    def check_volume(self, _: Connection, _request: CheckArchiveVolume) -> None:
+        try:
+            self._repository.measure_space(None)
+        except OSError as error:
+            raise RefusedError(f"cannot access {self._repository.directory}: {error}") from error
 
     def _start_task(self, task: WriteTask | CopyTask, disk_capacity_bytes: int | None) -> None:
         copy = self._repository.describe_copy(task.name)
@@ -140,7 +147,9 @@ async def run_daemon(context: NodeContext) -> None:
     cells = CellClient(peers, context.spec)
     source = DataSource(ControlPlaneClient(link.call, cells), peers)
     controller_router.add(CellDirectory, lambda _, directory: cells.set_directory(directory))
-    controller_router.add(PollArchiver, Archiver(repository, source).handle_poll)
+    archiver = Archiver(repository, source)
+    controller_router.add(PollArchiver, archiver.handle_poll)
+    controller_router.add(CheckArchiveVolume, archiver.check_volume)
     HistoryServer(repository, scrubber).add_handlers(controller_router)
     listener = await context.network.listen(context.node.address, FileServer(repository, scrubber))
     with contextlib.closing(listener), contextlib.closing(peers):

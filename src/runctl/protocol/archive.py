@@ -74,6 +74,10 @@ class ArchiverReport(Message, kw_only=True):
     verified_names: list[str] = []
 
 
+class CheckArchiveVolume(Request[Done]):
+    """Refused if the archiver cannot access its `files` directory, in which case it cannot answer a poll either."""
+
+
 class PollArchiver(Request[ArchiverReport], kw_only=True):
     # A new value asks for the full inventory. The run controller changes it after every failed poll.
     session: str

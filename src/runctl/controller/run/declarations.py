@@ -14,10 +14,14 @@ from runctl.model.health import format_names
 from runctl.model.identifiers import CellId, NodeKind
 from runctl.model.spec import FIRST_CELL, parse_storage_node
 from runctl.node.signals import Signal
+from runctl.protocol.archive import CheckArchiveVolume
 from runctl.protocol.cells import CellSummary
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
+from runctl.protocol.membership import NOT_ACTIVE
 from runctl.transport.connection import INTERNAL_ERROR, Connection
-from runctl.transport.errors import RefusedError
+from runctl.transport.errors import RefusedError, TransportError
+
+_VOLUME_CHECK_TIMEOUT_S = 2.0
 
 
 @dataclass(eq=False)
@@ -49,6 +53,9 @@ class DeclarationReconciler:
         nodes = {member.node.name for member in archivers if not member.is_alive}
         if nodes and not self._membership.is_silence_conclusive():
             raise RefusedError(f"the state of the archiver on {request.server} is not known; try again", "unavailable")
+        for name in [member.node.name for member in archivers if member.is_alive]:
+            if await self._check_archive_volume(name) is False:
+                nodes.add(name)
         if len(refusals) == len(estimates) and not nodes:
             if archivers:
                 raise RefusedError(
@@ -64,6 +71,14 @@ class DeclarationReconciler:
             await self._readmission_offered.wait()
             if nodes := self._list_readmissible_nodes():
                 await self._readmit_nodes(nodes)
+
+    async def _check_archive_volume(self, name: str) -> bool | None:
+        """Return whether the archiver `name` can access its volume, or None if that is unknown."""
+        try:
+            await self._membership.call_member(name, CheckArchiveVolume(), _VOLUME_CHECK_TIMEOUT_S)
+        except TransportError as error:
+            return False if isinstance(error, RefusedError) and error.code != NOT_ACTIVE else None
+        return True
 
     def _observe_summary(self, _cell: CellId, summary: CellSummary) -> None:
         if summary.readmissible_nodes:
@@ -82,11 +97,14 @@ class DeclarationReconciler:
     async def _readmit_nodes(self, nodes: list[str]) -> None:
         """A declaration ends when its node works again, so that it never applies to a later, ordinary outage."""
         key, revision = DIRECTIVES.build_key(), self._store.mirror.get_view(DIRECTIVES).get_revision()
+        archivers = {node.name: node.server.name for node in self._membership.spec.list_nodes(NodeKind.ARCHIVER)}
+        nodes = [node for node in nodes if node not in archivers or await self._check_archive_volume(node)]
+        if not nodes:
+            return
         remaining = tuple(node for node in self._store.directives.lost_nodes if node not in nodes)
         puts = {key: DIRECTIVES.encode(replace(self._store.directives, lost_nodes=remaining))}
         if (await self._store.commit(Transaction({key: revision}, puts))).outcome is not Outcome.APPLIED:
             return
-        archivers = {node.name: node.server.name for node in self._membership.spec.list_nodes(NodeKind.ARCHIVER)}
         for name in filter(archivers.__contains__, nodes):
             message = f"{name} works and is no longer declared lost"
             self._store.record_event("archiver_readmitted", message, servers=(archivers[name],))
