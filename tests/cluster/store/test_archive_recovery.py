@@ -111,3 +111,28 @@ def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(c
     assert [bool(run.lost_ticks) for run in client.list_runs()] == [False, True]
     verification = client.verify_data(DataSelection(run=1))
     assert verification.ok and verification.fragment_count
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a dump stays listed as lost after its archivers, declared lost during a recovery, return with it",
+)
+def test_archivers_that_were_declared_lost_in_a_recovery_cancel_the_loss_when_they_return(start_cluster):
+    cluster = start_cluster(overrides={"dump.duration_s": 2, "dump.pretrigger_s": 1, "processes": []})
+    client = cluster.client
+    client.send_alert()
+    wait_until_trimmed(cluster, wait_for_dump(cluster, 1).stop_tick, dump_number=1)
+    epochs = read_epochs(cluster)
+    # New writers would capture again whatever is still in the ring.
+    time.sleep(cluster.spec.ring_depth_s)
+
+    cluster.inject_fault("power-loss", "site/surface")
+    cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.STORAGE))
+    wait_for_new_epochs(cluster, epochs)
+    repeat_until_accepted(lambda: client.declare_lost("surface-s1"))
+    repeat_until_accepted(lambda: client.declare_lost("surface-s2"))
+    wait_until(lambda: client.get_dump(1).lost_ticks, 60)
+    cluster.restore("site/surface")
+    wait_until(lambda: client.list_files(dump_number=1), 60)
+    wait_until(lambda: not client.get_dump(1).lost_ticks, 20)
