@@ -1,13 +1,10 @@
 """Tells a run controller that recovers an older store which files were released, and which losses a file lists."""
 
 import asyncio
-from contextlib import closing
 
-from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.repository import FileRepository, read_released_files
 from runctl.archive.scrub import Scrubber
-from runctl.model.archive import ArchiveFile, iterate_log_ranges
-from runctl.model.gaps import LogGap
+from runctl.model.archive import ArchiveFile
 from runctl.protocol.archive_history import ExtendReleaseLog, FileLosses, ReadFileLosses, ReadReleaseLog, ReleaseLogPage
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
@@ -46,17 +43,8 @@ class HistoryServer:
         if file is None:
             raise RefusedError(f"this archiver has no intact copy of {request.name}")
         try:
-            return FileLosses(await asyncio.to_thread(self._list_losses, file))
+            return FileLosses(await asyncio.to_thread(self._repository.read_losses, file))
         except Exception as error:
             # h5py reports damaged metadata with many exception types.
             self._scrubber.start_check(file.name)
             raise RefusedError(f"cannot read {file.name}: {error}") from error
-
-    def _list_losses(self, file: ArchiveFile) -> list[LogGap]:
-        with closing(Hdf5Reader(self._repository.get_path(file.name))) as reader:
-            return [
-                LogGap(slot, stream, gap)
-                for slot, stream, _, _ in iterate_log_ranges(file.stream, file.ranges)
-                for gap in reader.list_gaps(slot, stream)
-                if gap.reason.is_loss
-            ]

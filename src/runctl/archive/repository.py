@@ -15,9 +15,11 @@ from pathlib import Path
 
 import msgspec
 
+from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.hdf5_writer import FORMAT_VERSION
-from runctl.model.archive import WRITING_SUFFIX, ArchiveFile
+from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges
 from runctl.model.formats import decode_versioned
+from runctl.model.gaps import LogGap
 from runctl.node.files import sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy
 
@@ -125,6 +127,15 @@ class FileRepository:
             return self.get_path(name, state).stat().st_mtime_ns
         except OSError:
             return None
+
+    def read_losses(self, file: ArchiveFile) -> list[LogGap]:
+        with contextlib.closing(Hdf5Reader(self.get_path(file.name))) as reader:
+            return [
+                LogGap(slot, stream, gap)
+                for slot, stream, _, _ in iterate_log_ranges(file.stream, file.ranges)
+                for gap in reader.list_gaps(slot, stream)
+                if gap.reason.is_loss
+            ]
 
     def measure_space(self, limit_bytes: int | None) -> tuple[int, int]:
         """Return the capacity and the free bytes, within `limit_bytes` and what the file system has left."""
@@ -252,6 +263,13 @@ class FileRepository:
         path = self._get_manifest_path(file.name)
         if not path.exists():
             self._write_manifest(file)
+        try:
+            if losses := compress_losses(self.read_losses(file)):
+                file = msgspec.structs.replace(file, losses=losses)
+                self._write_manifest(file)
+        except Exception as error:
+            # Neither a damaged copy, for which h5py has many exception types, nor a full disk may prevent a release.
+            logger.warning("cannot record the losses of %s in its manifest: %s", file.name, error)
         self._unlogged_releases[path.replace(path.with_suffix(_RELEASED_SUFFIX))] = file
         sync_directory(self._manifest_directory)
 

@@ -7,7 +7,7 @@ from enum import StrEnum
 from msgspec import Struct, field
 
 from runctl.model.blocks import LogId, LogRange
-from runctl.model.gaps import GapReason
+from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.slot_ranges import SlotRanges, compress_slots, expand_slots
 from runctl.model.ticks import MIN_TICK, Tick, TickRange
@@ -41,6 +41,15 @@ class OffsiteCopy(Struct, frozen=True, gc=False):
     time: float
 
 
+class ArchiveLoss(Struct, frozen=True):
+    """The ticks of a file that are trimmed underground and have no intact copy at the surface."""
+
+    stream: Stream
+    ranges: tuple[FileRange, ...] = field(name="extents")
+    # `pending` or `storage_lost`, except in `ArchiveFile.losses`.
+    reason: GapReason
+
+
 class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     """One immutable HDF5 file, which holds every log record in its ranges."""
 
@@ -56,6 +65,8 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     dump_numbers: tuple[int, ...] = ()
     state: FileState = FileState.STORED
     offsite_copy: OffsiteCopy | None = None
+    # Only in a release log: the losses that the deleted file listed.
+    losses: tuple[ArchiveLoss, ...] = ()
 
     @property
     def end_tick(self) -> Tick:
@@ -63,15 +74,6 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
 
     def find_range(self, slot: SlotId) -> FileRange | None:
         return find_file_range(self.ranges, slot)
-
-
-class ArchiveLoss(Struct, frozen=True):
-    """The ticks of a file that are trimmed underground and have no intact copy at the surface."""
-
-    stream: Stream
-    ranges: tuple[FileRange, ...] = field(name="extents")
-    # `pending` or `storage_lost`.
-    reason: GapReason
 
 
 class ArchiveRebuild(Struct, frozen=True):
@@ -98,6 +100,19 @@ def build_archive_rebuild(trimmed_ticks: Mapping[LogId, Tick]) -> ArchiveRebuild
     return ArchiveRebuild(
         {stream: build_file_ranges(part for part in ranges if part.stream is stream) for stream in Stream}
     )
+
+
+def compress_losses(losses: Iterable[LogGap]) -> tuple[ArchiveLoss, ...]:
+    groups: defaultdict[tuple[Stream, GapReason], list[LogRange]] = defaultdict(list)
+    for slot, stream, gap in losses:
+        groups[stream, gap.reason].append(LogRange(slot, stream, gap.start_tick, gap.end_tick))
+    return tuple(ArchiveLoss(stream, build_file_ranges(ranges), reason) for (stream, reason), ranges in groups.items())
+
+
+def expand_losses(losses: Iterable[ArchiveLoss]) -> Iterator[LogGap]:
+    for loss in losses:
+        for slot, stream, start_tick, end_tick in iterate_log_ranges(loss.stream, loss.ranges):
+            yield LogGap(slot, stream, Gap(start_tick, end_tick, loss.reason))
 
 
 def find_file_range(ranges: Iterable[FileRange], slot: SlotId) -> FileRange | None:

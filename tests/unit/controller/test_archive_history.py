@@ -1,16 +1,22 @@
 """What a recovery learns from the manifests and release logs in real archiver directories."""
 
 import asyncio
+import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
+from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.history_server import HistoryServer
 from runctl.archive.repository import read_released_files
 from runctl.controller.run.archive.recovery import ArchiveRecovery
-from runctl.model.gaps import GapReason
+from runctl.controller.run.archive.release_logs import ReleaseLogs
+from runctl.etcd.keys import LOSSES
+from runctl.model.archive import ArchiveRebuild
+from runctl.model.gaps import Gap, GapReason
 from runctl.protocol.archive import CopyState
 from runctl.transport.connection import Router
 from tests.support.storage_node import run_in_loop
-from tests.unit.archive.test_transfers import open_repository
+from tests.unit.archive.test_transfers import NAME, open_repository, serve_published_file
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
 from tests.unit.controller.test_archive_drain import drain_servers
 from tests.unit.controller.test_archive_recovery import add_copies, start_recovery
@@ -77,3 +83,32 @@ async def test_release_records_reach_other_archivers_before_a_drain_ends_and_rea
     connect_archiver(surface.views[1], tmp_path / "new")
     await wait_for_condition(lambda: read_released_files(tmp_path / "new") == [FILE])
     task.cancel()
+
+
+@run_in_loop
+async def test_losses_of_a_released_file_are_recovered_from_an_archiver_that_never_held_it(tmp_path, monkeypatch):
+    surface, loss = Surface(), Gap(10, 20, GapReason.RING_OVERRUN)
+    repository, _ = await serve_published_file(tmp_path / "a")
+    file = repository.get_published_file(NAME)
+    monkeypatch.setattr(Hdf5Reader, "list_gaps", lambda _, slot, _stream: [loss] if slot == 0 else [])
+    await repository.delete_copy(NAME, is_released=True)
+    connect_archivers(surface, tmp_path)
+    releases = ReleaseLogs(surface.pool)
+    releases.add_files([file])
+    await releases.read_logs()
+    await releases.replicate_logs()
+
+    connect_archiver(surface.views[0], tmp_path / "new")
+    recovery = await start_recovery(surface)
+    await recovery._releases.read_logs()
+    await recovery._examine_trimmed_ticks(ArchiveRebuild())
+    entries = (await surface.store.etcd.get_range(LOSSES.prefix, LOSSES.prefix_end)).entries
+    assert [LOSSES.decode(value) for _, value, _ in entries] == [loss]
+
+
+def test_sample_of_a_release_record_with_losses_opens(tmp_path):
+    shutil.copy(
+        Path(__file__).parents[1] / "archive/samples/released_with_losses_v1.jsonl", tmp_path / "released.jsonl"
+    )
+    [file] = read_released_files(tmp_path)
+    assert [loss.reason for loss in file.losses] == [GapReason.RING_OVERRUN]

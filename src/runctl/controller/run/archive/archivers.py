@@ -55,6 +55,8 @@ class ArchiverView:
     missing_files: dict[str, ArchiveFile] = field(default_factory=dict)
     # The files in its release log, or None until that has been read.
     logged_release_names: set[str] | None = None
+    # The number of polls that have released copies. Each outdates `logged_release_names`.
+    release_poll_count: int = 0
     order_added: Signal = field(default_factory=Signal)
     # Unlike `task`, these two outlast a failed poll.
     timed_task: WriteTask | CopyTask | None = None
@@ -207,6 +209,8 @@ class ArchiverPool:
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)
+            if poll.release_names:
+                view.logged_release_names, view.release_poll_count = None, view.release_poll_count + 1
             view.verified_names.update(view.verify_names.intersection(report.verified_names))
             view.verify_names.difference_update(report.verified_names)
             for file in poll.missing_files:

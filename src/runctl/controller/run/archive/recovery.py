@@ -30,6 +30,7 @@ from runctl.model.archive import (
     FileState,
     build_archive_rebuild,
     build_file_ranges,
+    expand_losses,
     iterate_log_ranges,
 )
 from runctl.model.blocks import LogId, LogRange
@@ -183,6 +184,12 @@ class ArchiveRecovery:
                 self._losses_by_file[file.name] = await self._read_file_losses(file)
             await asyncio.sleep(0)
         losses = [loss for losses in self._losses_by_file.values() for loss in losses]
+        released = expand_losses([loss for file in self._releases.logged_files.values() for loss in file.losses])
+        losses += [
+            loss
+            for loss in released
+            if clip_ranges(ranges_by_log.get((loss.slot, loss.stream), ()), loss.gap.start_tick, loss.gap.end_tick)
+        ]
         puts = sorted((await plan_missing_losses(self._store.etcd, losses)).items())
         for index in range(0, len(puts), KEYS_PER_TRANSACTION):
             batch = dict(puts[index : index + KEYS_PER_TRANSACTION])

@@ -28,6 +28,8 @@ class ReleaseLogs:
 
     def __post_init__(self) -> None:
         self.files: dict[str, ArchiveFile] = {}
+        # The records in the archivers' logs. Unlike catalogue entries, they have the files' losses.
+        self.logged_files: dict[str, ArchiveFile] = {}
         self.vanished_files: dict[str, ArchiveFile] = {}
         self._ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
         # By archiver, the connection over which its log was read. One that reconnects may have another disk.
@@ -54,7 +56,11 @@ class ReleaseLogs:
         ]
 
     async def read_logs(self) -> None:
-        views = [view for view in self._pool.views.values() if view.is_current and not self.has_read_log(view)]
+        views = [
+            view
+            for view in self._pool.views.values()
+            if view.is_current and (view.logged_release_names is None or not self.has_read_log(view))
+        ]
         await asyncio.gather(*map(self._read_log, views))
 
     async def replicate_logs(self) -> None:
@@ -64,14 +70,16 @@ class ReleaseLogs:
 
     async def _extend_log(self, view: ArchiverView) -> None:
         connection, logged_names = self._read_connections[view.member.node.name], view.logged_release_names
-        if logged_names is None or len(logged_names) == len(self.files):
+        if logged_names is None or len(logged_names) == len(self.logged_files):
             return
         # A holder logs the release when it deletes its copy.
-        names = sorted(self.files.keys() - logged_names - view.copies.keys())
+        names = sorted(self.logged_files.keys() - logged_names - view.copies.keys())
         try:
             for index in range(0, len(names), _FILES_PER_REQUEST):
                 batch = names[index : index + _FILES_PER_REQUEST]
-                await connection.call(ExtendReleaseLog([self.files[name] for name in batch]), DISK_CALL_TIMEOUT_S)
+                await connection.call(
+                    ExtendReleaseLog([self.logged_files[name] for name in batch]), DISK_CALL_TIMEOUT_S
+                )
                 logged_names.update(batch)
         except TransportError as error:
             logger.info("cannot extend the release log of %s: %s", view.member.node.name, error)
@@ -80,13 +88,17 @@ class ReleaseLogs:
         if (connection := view.member.connection) is None:
             return
         names: list[str] = []
+        release_poll_count = view.release_poll_count
         try:
             while (page := await connection.call(ReadReleaseLog(len(names)), DISK_CALL_TIMEOUT_S)).files:
                 self.add_files(page.files)
+                self.logged_files |= {
+                    file.name: file for file in page.files if file.losses or file.name not in self.logged_files
+                }
                 names += [file.name for file in page.files]
         except TransportError as error:
             logger.info("cannot read the release log of %s: %s", view.member.node.name, error)
         else:
-            view.logged_release_names = set(names)
+            view.logged_release_names = set(names) if view.release_poll_count == release_poll_count else None
             self.vanished_files.update({file.name: file for file in page.vanished_files})
             self._read_connections[view.member.node.name] = connection
