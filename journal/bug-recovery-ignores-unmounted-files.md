@@ -13,4 +13,5 @@ too, as when every holder is declared lost, the losses are final.
 
 **Test:** `test_recovery_catalogues_a_vanished_file_unless_it_was_replaced_or_released`.
 
-**Cost:** One new field in a daemon message. A lost file that an operator has given up can be listed again after a recovery.
+**Cost:** One new field in a daemon message. After a recovery, a destroyed file whose manifest remains keeps health `at_risk` until an
+operator releases it, even if it had been given up before.

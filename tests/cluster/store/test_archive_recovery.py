@@ -40,6 +40,13 @@ def wait_for_new_epochs(cluster, old_epochs):
     wait_until(has_new_epochs, 60)
 
 
+def release_files_without_copies(client):
+    if names := [file.name for file in client.list_files() if not file.copies]:
+        # The file may have left the catalogue since the listing.
+        with contextlib.suppress(ApiError):
+            client.release_files("destroyed", names=names)
+
+
 def wait_for_archive_recovery(cluster):
     """Health can be older than the recovery, so the pending ticks are checked too."""
     cluster.wait_until_healthy()
@@ -47,8 +54,8 @@ def wait_for_archive_recovery(cluster):
     wait_until(lambda: not any(record.pending_ticks for record in (*client.list_runs(), *client.list_dumps())), 60)
 
 
-@pytest.mark.parametrize("are_files_destroyed", [False, True])
-def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_destroyed):
+@pytest.mark.parametrize(("are_files_destroyed", "are_manifests_kept"), [(False, True), (True, False), (True, True)])
+def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_destroyed, are_manifests_kept):
     client, etcd_targets = cluster.client, list_targets(cluster, NodeKind.ETCD)
     wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
     cluster.inject_fault("snapshot-disk", *etcd_targets)
@@ -65,7 +72,13 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
 
     for path in list_surface_paths(cluster) if are_files_destroyed else ():
         path.unlink()
+        if not are_manifests_kept:
+            (path.parents[1] / "manifests" / f"{path.name}.json").unlink(missing_ok=True)
     cluster.restore("site/surface")
+    if are_files_destroyed and are_manifests_kept:
+        # As without a rollback, a catalogued file without a copy keeps health `at_risk` until it is given up.
+        wait_until(lambda: (run := client.get_run(2)).lost_ticks and not run.pending_ticks, 60)
+        wait_until(lambda: release_files_without_copies(client) or client.get_status().health == "healthy", 60)
     wait_for_archive_recovery(cluster)
     first, second = (client.verify_data(DataSelection(run=number)) for number in (1, 2))
     assert first.released_ticks and not first.lost_ticks and not client.get_run(1).lost_ticks
