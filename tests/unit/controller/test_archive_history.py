@@ -112,3 +112,21 @@ def test_sample_of_a_release_record_with_losses_opens(tmp_path):
     )
     [file] = read_released_files(tmp_path)
     assert [loss.reason for loss in file.losses] == [GapReason.RING_OVERRUN]
+
+
+@run_in_loop
+async def test_vanished_file_stays_catalogued_if_its_first_ticks_were_archived_during_the_recovery(tmp_path):
+    surface = Surface()
+    repository, *_ = connect_archivers(surface, tmp_path)
+    await publish_file(repository, FILE)
+    repository.get_path(FILE.name).unlink()
+    repository.forget_vanished_copy(FILE.name)
+    add_copies(surface, build_file("unrequested.hdf5", 0, 10))
+    recovery = await start_recovery(surface)
+    await recovery._releases.read_logs()
+    for trimmed_tick in (10, 10, 100):
+        surface.reconciler.trimmed_ticks[0, FILE.stream] = trimmed_tick
+        surface.reconciler.are_trims_known = trimmed_tick == 100
+        await recovery.reconcile_catalogue()
+        assert surface.catalogue.files.get(FILE.name) == FILE
+    assert surface.losses.find_next_loss(0, FILE.stream, 10).end_tick == 100

@@ -85,12 +85,14 @@ class ArchiveRecovery:
             await self._repeat_releases(files)
         await self._copies.reconcile_copies()
         # One silent archiver may hold a file's last copy, if another has lost its disk.
-        if self._needs_releases() and read_count >= member_count:
-            if not self.is_catalogue_complete:
-                await self._catalogue_vanished_files()
+        if not self.is_catalogue_complete and read_count >= member_count:
+            await self._catalogue_vanished_files()
             self._has_catalogued_files = True
+        # The cells restore trims from a vanished file's entry. Before that, it can seem replaced, or only partly lost.
+        can_assess_files = self._view.get() is None or self._copies.are_trims_known or not self._releases.vanished_files
+        if can_assess_files and self._needs_releases() and read_count >= member_count:
             await self._withdraw_replaced_files()
-        if self._view.get() is None or read_count == len(current):
+        if can_assess_files and (self._view.get() is None or read_count == len(current)):
             await self._losses.reconcile_losses()
         await self._update_unlisted_losses(have_all_answered=read_count >= member_count)
 
@@ -123,8 +125,9 @@ class ArchiveRecovery:
         """Without an entry, the ticks of a file on an unmounted volume become losses that its return cannot cancel."""
         released = collect_log_ranges(self._releases.list_ranges())
         for _, file in sorted(self._releases.vanished_files.items(), reverse=True):
-            is_released = not _subtract_covered(iterate_log_ranges(file.stream, file.ranges), released)
-            if not (is_released or file.name in self._catalogue.files or self._catalogue.list_overlapping_files(file)):
+            unreleased = _subtract_covered(iterate_log_ranges(file.stream, file.ranges), released)
+            uncovered = _subtract_files(unreleased, self._catalogue.list_overlapping_files(file))
+            if uncovered and file.name not in self._catalogue.files:
                 await self._catalogue.commit_files({file.name: file})
             await asyncio.sleep(0)
 
