@@ -112,6 +112,9 @@ class LostNodeHandler:
 
     def _may_be_needed(self, node: str) -> bool:
         """Once nothing lists a returned node that does not work, `apply` may remove it without another declaration."""
+        # All cells share the directives, and one cell cannot tell whether another needs the node.
+        if len(self._membership.cluster_spec.cells) > 1:
+            return True
         if self._is_serving(node) or self._list_leased_slots(lambda replica: replica.node == node):
             return True
         return self._tracker.count_required_extents(node) > 0 or any(
