@@ -1,9 +1,12 @@
 """Files that overlap other files, or a later dump."""
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
 from runctl.controller.run.archive.requests import _describe_unselected_span
+from runctl.model.archive import FileState
+from runctl.model.directives import Directives
 from runctl.model.ticks import to_ticks
 from runctl.protocol.archive import CopyState, FileSelection, ReleaseArchiveFiles
 from tests.support.run_control import build_slot
@@ -60,3 +63,21 @@ async def test_returned_file_with_further_ticks_is_catalogued_while_the_trims_ar
     await surface.report_copies(FILE, CopyState.PUBLISHED)
     await surface.report_copies(RETURNED_FILE, None, CopyState.PUBLISHED)
     assert RETURNED_FILE in await surface.read_stored_files()
+
+
+@run_in_loop
+async def test_replaced_file_blocks_no_drain():
+    surface = await create_surface_with_trimmed_file()
+    await surface.report_copies(build_file("replaced.hdf5", 0, 100), None, None, CopyState.PUBLISHED)
+    await surface.commit_directives(Directives(draining_servers=("c",)))
+    assert list(surface.reconciler.list_drain_blockers("c")) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced file brings back data that was released")
+@run_in_loop
+async def test_replaced_file_is_not_listed_after_the_release_of_its_replacement():
+    surface = await create_surface_with_trimmed_file()
+    await surface.report_copies(build_file("replaced.hdf5", 0, 100), None, None, CopyState.PUBLISHED)
+    await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.RELEASED)})
+    await surface.report_copies(FILE, None, None)
+    assert await surface.read_stored_files() == []

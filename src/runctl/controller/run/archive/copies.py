@@ -137,7 +137,11 @@ class CopyReconciler:
     def _count_unevacuated_files(self, view: ArchiverView) -> int:
         """An inventory lists a copy that has decayed since its last scrub, so only a copy that was just read counts."""
         remaining, expected_count = self._list_remaining_views(), self._count_expected_copies()
-        files = (self._catalogue.files.get(name, copy.file) for name, copy in view.copies.items())
+        files = (
+            self._catalogue.files.get(name, copy.file)
+            for name, copy in view.copies.items()
+            if name not in self._replaced_names
+        )
         return sum(
             sum(other.has_intact_copy(file) and file.name in other.verified_names for other in remaining)
             < expected_count
@@ -168,7 +172,7 @@ class CopyReconciler:
         # A silent archiver may have gained a copy of any file since its last inventory.
         files = self._catalogue.files
         names = view.copies.keys() if view.is_current else view.copies.keys() | files.keys()
-        return sum(is_required(files.get(name) or view.copies[name].file) for name in names)
+        return sum(is_required(files.get(name) or view.copies[name].file) for name in names - self._replaced_names)
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file
