@@ -149,8 +149,10 @@ def _start_dump(change: ControlChange, alert: Alert) -> DumpRecord:
     change.update_control(last_dump_number=number)
     slot_groups = build_slot_groups(change.spec.slots)
     run_types: dict[str, str | None] = dict.fromkeys(group.module for group in slot_groups)
-    for run in change.control.runs.values():
-        if run.start_tick <= ceil_to_grid(alert.accepted_tick, change.spec.grid_ticks) < run.stop_tick:
+    # The sender's estimate of the tick can precede a run that had already started. The earliest such run counts.
+    accepted_tick = ceil_to_grid(alert.accepted_tick, change.spec.grid_ticks)
+    for _, run in sorted(change.control.runs.items(), reverse=True):
+        if run.start_tick - to_ticks(MAX_TRANSIT_S) <= accepted_tick < run.stop_tick:
             run_types |= dict.fromkeys(list_record_modules(run), run.settings.run_type)
     return DumpRecord(
         number=number,

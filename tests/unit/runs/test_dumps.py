@@ -99,3 +99,8 @@ def test_alert_that_is_recorded_after_its_window_lifts_an_exclusion_only_for_tha
     scenario.send_alert(1102)
     scenario.apply_transition(1150, dumps.record_alert, alert)
     assert describe_coverage(scenario.get_dump(1), 0) == [(995, 1100, "requested"), (1100, 1202, "excluded")]
+
+
+def test_dump_has_the_type_of_a_run_that_its_sender_saw_start(scenario):
+    scenario.start_run(1000.1, run_type="calibration")
+    assert scenario.send_alert(1000).run_types == {"m1": "calibration", "m2": None}
