@@ -173,6 +173,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-archive-copies-in-one-rack](bug-archive-copies-in-one-rack.md) | Both copies of an archive file were in one rack |
 | [bug-archive-scrub-restarts](bug-archive-scrub-restarts.md) | The archive's scrub started again after each restart |
 | [bug-archiver-drained-before-its-files-are-copied](bug-archiver-drained-before-its-files-are-copied.md) | An archiver counted as drained before its files were copied |
+| [bug-archiver-without-volume-cannot-be-removed](bug-archiver-without-volume-cannot-be-removed.md) | A running archiver without its volume could be neither drained nor declared lost |
 | [bug-bad-sector-fails-storage-node](bug-bad-sector-fails-storage-node.md) | One bad sector failed a storage node at every start |
 | [bug-bandwidth-divided-among-processes](bug-bandwidth-divided-among-processes.md) | A slot that fitted every server's bandwidth got no owner |
 | [bug-blocked-servers-prevent-loan](bug-blocked-servers-prevent-loan.md) | Room on servers that could not save prevented a loan |
@@ -196,6 +197,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-drain-raises-dump-reserve](bug-drain-raises-dump-reserve.md) | An accepted drain raised the dump reserve above the free space |
 | [bug-drain-waits-for-optional-process](bug-drain-waits-for-optional-process.md) | `drain` waited without end for an optional process |
 | [bug-drain-warning-ignores-cabling](bug-drain-warning-ignores-cabling.md) | The warnings of a drain ignored cabling |
+| [bug-dump-lacks-run-type](bug-dump-lacks-run-type.md) | A dump just after a run's start lacked that run's type |
 | [bug-dump-reserve-with-uneven-racks](bug-dump-reserve-with-uneven-racks.md) | With uneven racks, the reserve for two dumps did not hold one |
 | [bug-dump-without-etcd-is-not-shown](bug-dump-without-etcd-is-not-shown.md) | Status showed no dump during one that began without etcd |
 | [bug-duplicate-alert-announces-dump](bug-duplicate-alert-announces-dump.md) | A duplicate alert hid the next dump's start from processes |
@@ -255,6 +257,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-next-with-configure-is-unconfirmed](bug-next-with-configure-is-unconfirmed.md) | `run next` succeeded before the writers knew of its run |
 | [bug-older-catalogue-lists-replaced-file](bug-older-catalogue-lists-replaced-file.md) | After a rollback, a file that had been archived again was recorded as lost |
 | [bug-only-a-learner-survives](bug-only-a-learner-survives.md) | No leader was elected if only a learner's disk survived |
+| [bug-other-cell-forgets-returned-node](bug-other-cell-forgets-returned-node.md) | With several cells, a returned disk's next restart still lost its data |
 | [bug-outage-alarm-is-not-retried](bug-outage-alarm-is-not-retried.md) | The webhook never learned of an outage that ended first |
 | [bug-output-error-exits-as-refused](bug-output-error-exits-as-refused.md) | An applied command exited with 1 if it could not write its output |
 | [bug-partial-dump-download-succeeds](bug-partial-dump-download-succeeds.md) | `download` of a partly archived dump reported success |
@@ -265,18 +268,23 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-reboot-undrains-operator-drain](bug-reboot-undrains-operator-drain.md) | The end of a reboot undid an operator's drain |
 | [bug-recovery-applies-stale-bundle](bug-recovery-applies-stale-bundle.md) | Recovery applied the control servers' old bundle |
 | [bug-recovery-forgets-archived-losses](bug-recovery-forgets-archived-losses.md) | An archived, incomplete dump became complete after a recovery |
+| [bug-recovery-ignores-unmounted-files](bug-recovery-ignores-unmounted-files.md) | A recovery recorded the files of unmounted archive volumes as permanently lost |
 | [bug-recovery-marks-archived-lost](bug-recovery-marks-archived-lost.md) | A recovery recorded an archived dump as lost |
+| [bug-recovery-waits-for-removed-servers](bug-recovery-waits-for-removed-servers.md) | Wiped control servers formed no store once their bundles' other servers had been replaced |
 | [bug-refusal-is-not-repeated](bug-refusal-is-not-repeated.md) | A refused command succeeded when its request ID was repeated |
 | [bug-refused-command-applies-later](bug-refused-command-applies-later.md) | A refused `release` deleted the run later |
+| [bug-release-forgotten-with-its-archivers](bug-release-forgotten-with-its-archivers.md) | A recovery recorded released data as lost once its archivers had been replaced |
 | [bug-release-frees-nothing-on-full-disk](bug-release-frees-nothing-on-full-disk.md) | `release` freed nothing on a full archiver disk |
 | [bug-release-retry-reports-no-change](bug-release-retry-reports-no-change.md) | `release` deleted a file and exited with 2 |
 | [bug-released-drill-blocks-dump-export](bug-released-drill-blocks-dump-export.md) | Releasing a drill made a later dump unexportable |
+| [bug-released-dump-forgets-losses](bug-released-dump-forgets-losses.md) | A released incomplete dump became complete in a recovery |
 | [bug-removed-server-keeps-processes](bug-removed-server-keeps-processes.md) | A server that was removed while unreachable kept its processes |
 | [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
 | [bug-removed-witnesses](bug-removed-witnesses.md) | An outage became `ring_overrun` once a writer's first witnesses were removed |
 | [bug-repair-test-omitted-health](bug-repair-test-omitted-health.md) | The test of three replicas no longer required `at_risk` |
 | [bug-repair-waits-for-hung-target](bug-repair-waits-for-hung-target.md) | Repair waited for a wiped node that took no copy |
 | [bug-repeat-returns-other-result](bug-repeat-returns-other-result.md) | A repeated command returned the outcome of another operator's command |
+| [bug-replaced-file-blocks-drain](bug-replaced-file-blocks-drain.md) | A replaced archive file blocked its server's drain for ever |
 | [bug-replica-endpoints-stale](bug-replica-endpoints-stale.md) | A declared process could not send alerts after the `api` role had moved |
 | [bug-replica-stays-on-full-disk](bug-replica-stays-on-full-disk.md) | A replica on a full file system never started, and never moved |
 | [bug-replicas-stay-in-one-rack](bug-replicas-stay-in-one-rack.md) | Replicas that failures had put in one rack stayed there |

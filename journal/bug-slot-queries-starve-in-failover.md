@@ -19,3 +19,6 @@ controller, and some replies in the first 6 s still showed one cell as `unknown`
 in which `storage_unreadable` never appeared did not recur, and remains unexplained.
 
 **Cost:** While queries are queued, other work gets 9 of every 11 ms. The effect on a failover's duration was not measured.
+
+The queries' budget first followed that of the priorities, so a grant could wait for both. `test_grant_overtakes_a_large_query` caught it,
+and the budget now comes first.
