@@ -39,6 +39,10 @@ The verdicts come from reading. Of the files that only gained lines, it read tho
 | `unit/transport/test_tcp.py` | Protocol version 3 | As strict |
 | `unit/etcd/samples/new_keys_loans.json` | New fields in the sample of 0.3.0 | **Weaker, restored.** The original is `loans_0.3.0.json`, which `test_added_fields.py` opens. |
 
+A second such model read the later changes. `unit/controller/test_archive_copies.py` is as strict. In `cluster/store/test_archive_recovery.py`,
+a destroyed file whose manifest survives was wrongly expected to end as `healthy` by itself. That case now releases the file first, and a
+case without manifests keeps the old expectation. The assertions are unchanged. The first case does not check which files it releases.
+
 ## Promises
 
 No promise in `docs/guarantees.md` became weaker. Its new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
