@@ -307,6 +307,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-rollback-loses-release](bug-rollback-loses-release.md) | After a rollback, a released run was listed as lost |
 | [bug-rollback-reports-released](bug-rollback-reports-released.md) | After a rollback, intact data was called released |
 | [bug-rollover-stale-override](bug-rollover-stale-override.md) | A rollover started runs with parameters that their type refuses |
+| [bug-saved-follower-stays-in-future](bug-saved-follower-stays-in-future.md) | Open: a follower of saved data keeps a position from a wrong clock |
 | [bug-shared-client-loses-alert](bug-shared-client-loses-alert.md) | A client with over 100 waiting reads could not send an alert |
 | [bug-short-stalls-add-up-to-eviction](bug-short-stalls-add-up-to-eviction.md) | Short stalls added up to an eviction |
 | [bug-slot-queries-starve-in-failover](bug-slot-queries-starve-in-failover.md) | Reads of `/slots` hung after the loss of a rack or row |
