@@ -310,7 +310,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-saved-follower-stays-in-future](bug-saved-follower-stays-in-future.md) | Open: a follower of saved data keeps a position from a wrong clock |
 | [bug-shared-client-loses-alert](bug-shared-client-loses-alert.md) | A client with over 100 waiting reads could not send an alert |
 | [bug-short-stalls-add-up-to-eviction](bug-short-stalls-add-up-to-eviction.md) | Short stalls added up to an eviction |
-| [bug-slot-queries-starve-in-failover](bug-slot-queries-starve-in-failover.md) | Reads of `/slots` hung after the loss of a rack or row |
+| [bug-slot-queries-starve-in-failover](bug-slot-queries-starve-in-failover.md) | Open: reads of `/slots` hung after the loss of a rack or row |
 | [bug-slot-readded-to-other-partition](bug-slot-readded-to-other-partition.md) | A slot that returned in another partition left its run with ticks that nobody captured |
 | [bug-slow-archiver-stops-trims](bug-slow-archiver-stops-trims.md) | One slow archiver of three stopped all trims |
 | [bug-slow-disk-stays-in-nodeset](bug-slow-disk-stays-in-nodeset.md) | A very slow disk stayed in its nodesets |

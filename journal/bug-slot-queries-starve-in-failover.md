@@ -1,4 +1,4 @@
-# Reads of `/slots` hung after the loss of a rack or row
+# Open: reads of `/slots` hung after the loss of a rack or row
 
 **Found by:** model testers on `lab` and on `two-cells` (`real-cells.md`).
 
@@ -8,7 +8,7 @@ polling client by 6.3 s, and showed a whole cell as `unknown`. With 40 clients, 
 **Cause:** Leases used the work queue's whole budget for priorities for many seconds. A query then ran only in the 1 ms for the
 oldest items, behind all earlier work, and exceeded its timeout of 2 s.
 
-**Fix:** Queries have 2 ms of their own in each iteration. In one trial, the single client's slowest read then took 0.57 s. `lab`
+**Attempt, undone:** Queries had 2 ms of their own in each iteration. In one trial, the single client's slowest read then took 0.57 s. `lab`
 was not run again. Sharing one fetch among an API server's clients was tried as well and left out, because it doubles the wait for
 a cell without a controller.
 Without it, the slowest read of 40 clients took 3.1 s instead of 7.0 s, and none failed. In that trial the row also had a cell's active
@@ -18,7 +18,7 @@ controller, and some replies in the first 6 s still showed one cell as `unknown`
 `tests/lab/test_two_cells.py` runs the two tests on 752 slots again that had been moved to 24 after they failed. The one failure
 in which `storage_unreadable` never appeared did not recur, and remains unexplained.
 
-**Cost:** While queries are queued, other work gets 9 of every 11 ms. The effect on a failover's duration was not measured.
-
-The queries' budget first followed that of the priorities, so a grant could wait for both. `test_grant_overtakes_a_large_query` caught it,
-and the budget now comes first.
+**Why it was undone:** It took time from slots without a writer, and lost data. With the queries' budget after that of the priorities,
+`test_grant_overtakes_a_large_query` and a test in `test_leases.py` failed. With it first, `test_busy_controller_places_slots_without_an_owner_first`
+lost data with 11 of 14 values of `SEED_OFFSET`, against none without the budget. The unit test and the row's loss are now expected
+failures. A budget that is spent only while no slot is endangered has not been tried.

@@ -13,3 +13,14 @@ own seed. None lost data or moved a healthy slot, and all passed the audit. In t
 | Cores of the controller | 0.49, 0.52, 0.40 | 0.55, 0.51, 0.48 |
 
 Three trials show no difference. The costs are in availability: more commands wait or are refused without evidence. Each bug's file names its own.
+
+With `--set dump.duration_s=100`, three further pairs alternated with d9b29e1, which had the queries' budget that was
+[undone](bug-slot-queries-starve-in-failover.md) afterwards. Again none lost data or moved a healthy slot, and all passed the audit.
+
+| Figure | eb3f2df | d9b29e1 |
+|---|---|---|
+| Peak unsaved age | 0.28, 0.21, 0.20 s | 0.24, 0.21, 0.24 s |
+| Settlement | 1.1, 1.0, 1.0 s | 1.4, 1.4, 1.4 s |
+| Cores of the cluster | 12.4, 12.4, 12.8 | 12.8, 12.6, 12.8 |
+
+Settlement took about 0.35 s longer. Its cause was not examined.

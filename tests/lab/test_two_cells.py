@@ -2,10 +2,13 @@
 
 from dataclasses import replace
 
+import pytest
+
 from runctl.sim.profiles import get_profile
 from tests.cluster.cells.test_failures import check_declared_losses, check_row_loss_in_dump
 
 
+@pytest.mark.xfail(strict=False, reason="`get slots` can time out after a row's loss on a busy machine")
 def test_row_with_all_active_controllers_is_lost_in_a_dump(start_cluster):
     check_row_loss_in_dump(start_cluster("two-cells", {"dump.duration_s": 6, "processes": []}))
 

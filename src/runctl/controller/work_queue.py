@@ -28,9 +28,6 @@ ResultT = TypeVar("ResultT")
 # Each iteration of the event loop applies reports for this long, and then runs other items in order of priority for as
 # long again. Reports never end: with one budget for both, a busy controller would promote no standby for many seconds.
 PRIORITY_BUDGET_S = 0.004
-# Queries get this much more. After a rack's loss, leases use all of that budget for seconds, and thousands of older
-# repairs all of the next one, so a query would time out exactly when operators need it.
-QUERY_BUDGET_S = 0.002
 # It then runs the items that have waited longest, at least one, so that no priority starves.
 OLDEST_FIRST_BUDGET_S = 0.001
 FAILURE_RETRY_DELAY_S = 5.0
@@ -144,7 +141,6 @@ class WorkQueue:
             self._expire_timers()
             if self._priorities:
                 self._run_items(lambda: self._ready[WorkPriority.REPORTS], PRIORITY_BUDGET_S)
-                self._run_items(lambda: self._ready[WorkPriority.QUERIES], QUERY_BUDGET_S)
                 self._run_items(self._select_most_urgent, PRIORITY_BUDGET_S)
                 self._run_items(self._select_oldest, OLDEST_FIRST_BUDGET_S)
             if self._priorities:
