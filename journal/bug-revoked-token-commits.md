@@ -11,7 +11,7 @@ mirror had caught up, and no transaction compared the table.
 **Fix:** `commit_command` reads the token table from etcd, and its transaction compares that revision. It identifies the
 token by its digest, because a name can be used again. The same check covers a wiped server's `admin`, a replaced
 replica's epoch, `abandon`, `store restore`, and the reads of the configuration file, the token list and a backup.
-Alerts and other reads still use the cached table.
+Other reads [wait for the table](bug-revoked-token-reads.md).
 
 **Test:** `tests/unit/api/test_every_command.py` revokes the token, unseen by the mirror, just before each command
 commits.

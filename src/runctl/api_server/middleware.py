@@ -11,6 +11,7 @@ from runctl.api import errors
 from runctl.api.schemas.base import API_PREFIX
 from runctl.api.schemas.store import MAX_RESTORED_BYTES
 from runctl.api_server.error_translation import translate_exception
+from runctl.api_server.read_queues import ALERT_PATHS
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.config.errors import MAX_CONFIG_BYTES
 
@@ -20,6 +21,8 @@ _MAX_BODY_BYTES_BY_PATH = {
     f"{API_PREFIX}/config": 2 * MAX_CONFIG_BYTES,
     f"{API_PREFIX}/store/restore": 2 * MAX_RESTORED_BYTES,
 }
+# An alert waits for these, which are also the client's probe. They return nothing that was recorded.
+_UNDELAYED_PATHS = ALERT_PATHS | {f"{API_PREFIX}/clock", f"{API_PREFIX}/identity"}
 
 
 class RequestGuard:
@@ -35,6 +38,7 @@ class RequestGuard:
         too_large_message = f"the request body exceeds the limit of {max_body_bytes} bytes"
         received_byte_count = 0
         has_responded = False
+        unconfirmed_token = None
 
         async def receive_within_limit() -> Message:
             nonlocal received_byte_count
@@ -47,6 +51,9 @@ class RequestGuard:
 
         async def send_message(message: Message) -> None:
             nonlocal has_responded
+            # etcd may have returned in time to answer the route.
+            if unconfirmed_token and not has_responded and await self._tokens.wait_for_revocations(unconfirmed_token):
+                await self._tokens.authenticate_token(unconfirmed_token)
             has_responded = True
             await send(message)
 
@@ -56,7 +63,10 @@ class RequestGuard:
                 scheme, _, token = headers.get("authorization", "").partition(" ")
                 if scheme.lower() != "bearer":
                     raise errors.UnauthenticatedError("the request has no 'Authorization: Bearer TOKEN' header")
-                scope["user"] = await self._tokens.authenticate_token(token.strip())
+                token = token.strip()
+                if scope["path"] not in _UNDELAYED_PATHS and not await self._tokens.wait_for_revocations(token):
+                    unconfirmed_token = token if scope["method"] == "GET" else None
+                scope["user"] = await self._tokens.authenticate_token(token)
             if int(headers.get("content-length", "0")) > max_body_bytes:
                 raise errors.TooLargeError(too_large_message)
             await self._app(scope, receive_within_limit, send_message)

@@ -4,7 +4,8 @@ Alerts are never refused, so authentication cannot need etcd. Each API server ke
 server that was down when a token was created has no record of it, so a token also carries its name and role under a
 signature. The signature alone is trusted only while etcd is unavailable.
 
-That table can lack a revocation just after the server has returned, so a command confirms its token in etcd.
+That table can lack a revocation just after the server has returned, so a command confirms its token in etcd, and a
+read first waits for `RevocationCheck`.
 """
 
 import asyncio
@@ -21,6 +22,7 @@ from pydantic import Field
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal, ReplicaPrincipal, Role
 from runctl.api_server.context import ApiContext
+from runctl.api_server.revocation_check import LOOKUP_TIMEOUT_S, RevocationCheck
 from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.process_tables import REPLICAS
@@ -42,7 +44,6 @@ logger = logging.getLogger(__name__)
 
 INITIAL_TOKEN_NAME = "admin"
 CACHE_FILE = "tokens.json"
-_LOOKUP_TIMEOUT_S = 0.3
 # While etcd is down, each batch and each alert of a trigger would otherwise wait for the lookup's timeout.
 _EPOCH_LOOKUP_BACKOFF_S = 2.0
 _CACHE_RETRY_INTERVAL_S = 1.0
@@ -95,6 +96,7 @@ class TokenRegistry:
         self._min_replica_epochs: dict[str, int] = {}
         self._next_epoch_lookup_time = 0.0
         self._changed = Signal()
+        self._revocations = RevocationCheck(context.store, self._add_revocations)
         self._cache_path = context.node_context.directory / CACHE_FILE
         try:
             cache = read_cached_tokens(self._cache_path)
@@ -125,6 +127,18 @@ class TokenRegistry:
         self._forgotten_digests -= records.keys()
         self._records = records
         self._changed.notify()
+
+    def _add_revocations(self, stored: dict[str, TokenRecord]) -> None:
+        """New tokens are left to the mirror, whose next change may be older than `stored`."""
+        self._set_records(self._records | {digest: record for digest, record in stored.items() if record.revoked_by})
+
+    async def wait_for_revocations(self, token: str) -> bool:
+        """Call this before `authenticate_token`. Return False if etcd is known to be unavailable."""
+        if not token.startswith(TOKEN_PREFIX):
+            return await self._revocations.wait_for_new_read()
+        # `authenticate_token` reads a replica's epoch itself, with a timeout that is too short for a first connection.
+        await self._revocations.wait_for_recent_attempt()
+        return True
 
     def sign_token(self, principal: Principal, nonce: str) -> str:
         claims = base64.urlsafe_b64encode(f"{principal.name}:{principal.role}:{nonce}".encode()).decode().rstrip("=")
@@ -161,7 +175,7 @@ class TokenRegistry:
         min_epoch = self._min_replica_epochs.get(claims.name, 0)
         if time.monotonic() >= self._next_epoch_lookup_time:
             try:
-                replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=_LOOKUP_TIMEOUT_S)
+                replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=LOOKUP_TIMEOUT_S)
             except StoreUnavailableError:
                 self._next_epoch_lookup_time = time.monotonic() + _EPOCH_LOOKUP_BACKOFF_S
             else:
@@ -177,7 +191,7 @@ class TokenRegistry:
             return None
         digest = compute_token_digest(token)
         try:
-            records, _ = await self._context.read_record(TOKENS, timeout_s=_LOOKUP_TIMEOUT_S)
+            records, _ = await self._context.read_record(TOKENS, timeout_s=LOOKUP_TIMEOUT_S)
         except StoreUnavailableError:
             if digest in self._forgotten_digests:
                 return None
@@ -191,6 +205,7 @@ class TokenRegistry:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._write_cache())
+            group.create_task(self._revocations.run())
             group.create_task(self._restore_revocations())
 
     async def _restore_revocations(self) -> None:

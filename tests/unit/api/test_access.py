@@ -55,6 +55,18 @@ def test_every_endpoint_refuses_a_role_that_is_too_low(api, role):
     assert api.store.revision == revision
 
 
+def test_alert_token_reads_only_the_clock_and_its_own_identity(api):
+    http = api.create_http_client(api.client.create_token("snews", Role.ALERT).token)
+    bodies = {"/api/v1/replica/checkpoint": {"stream": "reduced", "unread": {}}, "/api/v1/replica/alarm": {"cause": ""}}
+    status_codes = {
+        path.removeprefix("/api/v1"): http.request(method, path, json=bodies.get(path)).status_code
+        for method, path, required in list_endpoints()
+        if required is None
+    }
+    replica_paths = ["/replica/alarm", "/replica/checkpoint", "/replica/share"]
+    assert status_codes == {"/clock": 200, "/identity": 200} | dict.fromkeys(replica_paths, 409)
+
+
 def test_viewer_cannot_change_the_store(api):
     http = api.create_http_client(api.client.create_token("user", Role.VIEWER).token)
     revision = api.store.revision
