@@ -99,7 +99,10 @@ def release_files(
     run: RunsOption = None,
     dump: DumpsOption = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would be released.")] = False,
-    force: Annotated[bool, typer.Option("--force", help="Release a real dump without a recorded copy.")] = False,
+    force: Annotated[
+        bool,
+        typer.Option("--force", help="Release a real dump without a recorded copy, or a file that cannot be checked."),
+    ] = False,
     request_id: RequestIdOption = None,
 ) -> None:
     """Permanently delete archive files that have been copied off site or are only tests."""

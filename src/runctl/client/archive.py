@@ -92,7 +92,7 @@ class ArchiveMethods(ClientBase):
         force: bool = False,
         request_id: str | None = None,
     ) -> ReleaseResult:
-        """Without `force`, it is refused if a file of a real dump has no recorded off-site copy."""
+        """Without `force`, it is refused if a real dump has no recorded off-site copy, or no copy can be checked."""
         body = build_command(
             ReleaseRequest,
             request_id,

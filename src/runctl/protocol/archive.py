@@ -193,7 +193,7 @@ class ReleaseArchiveFiles(Request[ReleasedFiles]):
     operator: str
     reason: str
     is_dry_run: bool = False
-    # Also release the files of real dumps that have no recorded off-site copy.
+    # Also release the files of real dumps that have no recorded off-site copy, and those whose loss is not proven.
     is_forced: bool = False
     plan: FilePlan | None = None
 

@@ -386,3 +386,23 @@ async def test_file_with_an_unreadable_copy_is_not_called_lost():
     assert condition.key == "archive_copy_unreadable" and "on b, Permission denied" in condition.cause
     assert surface.list_loss_reasons() == [GapReason.PENDING]
     assert [list(view.missing_files) for view in surface.views] == [[FILE.name], [], [FILE.name]]
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@run_in_loop
+async def test_file_whose_copies_cannot_be_checked_is_released_only_if_forced(is_silent):
+    surface = await create_surface_with_trimmed_file()
+    await surface.catalogue.load_files()
+    surface.trim_file(FILE)
+    for view in surface.views[:2]:
+        if is_silent:
+            view.is_current, view.last_heartbeat_time = False, view.last_heartbeat_time - ABSENCE_TOLERANCE_S
+        else:
+            view.copies[FILE.name] = FileCopy(FILE, CopyState.DAMAGED, "Permission denied")
+    await surface.report_copies(FILE)
+    request = ReleaseArchiveFiles(FileSelection((FILE.name,)), "admin", "test")
+    with pytest.raises(RefusedError, match="may be intact"):
+        await surface.router.dispatch_message(None, request)
+    assert surface.catalogue.files[FILE.name].state is FileState.STORED
+    await surface.router.dispatch_message(None, replace(request, is_forced=True))
+    assert surface.catalogue.files[FILE.name].state is FileState.WITHDRAWN

@@ -88,6 +88,16 @@ class ArchiveLossRecorder:
         """A lost file is withdrawn, so that its ticks that are still underground are archived again, not trimmed."""
         return FileState.WITHDRAWN if self._view.get(name) else FileState.RELEASED
 
+    def is_loss_unproven(self, file: ArchiveFile) -> bool:
+        """Return whether a release would make the loss of `file` permanent, although an intact copy may exist."""
+        if file.state is not FileState.STORED or any(view.is_current for view in self._pool.list_holders(file)):
+            return False
+        views, loss = self._pool.views.values(), self._view.get(file.name)
+        if any(view.copies[file.name].read_error for view in views if file.name in view.copies):
+            return True
+        have_all_answered = self._pool.has_all_inventories() and all(view.is_current for view in views)
+        return loss is not None and not loss.reason.is_loss and not have_all_answered
+
     def _assess_file(self, name: str) -> ArchiveLoss | None:
         file, loss = self._catalogue.files.get(name), self._view.get(name)
         if file is None or file.state is not FileState.STORED:

@@ -92,7 +92,7 @@ class ReleaseService:
         await self._wait_until_writable()
         async with self._catalogue.lock:
             result = ReleasedFiles([], {})
-            uncopied_names = []
+            uncopied_names, unchecked_names = [], []
             for file in await self._select_files_to_change(request.selection, request.plan):
                 spans = list_overlapping_spans(file, self._history.spans)
                 reason = _describe_unselected_span(file, spans, request.selection)
@@ -102,13 +102,21 @@ class ReleaseService:
                     result.kept[file.name] = reason
                 elif file.state is not FileState.WITHDRAWN:
                     result.released.append(replace(file, state=self._losses.choose_release_state(file.name)))
+                    if self._losses.is_loss_unproven(file):
+                        unchecked_names.append(file.name)
                 await asyncio.sleep(0)
             if uncopied_names and not request.is_forced:
                 raise RefusedError(
                     f"no off-site copy is recorded of the real dump data in {format_names(uncopied_names)}; "
                     "use `runctl download` and `runctl mark-copied`, or --force to delete the only copies"
                 )
+            if unchecked_names and not request.is_forced:
+                raise RefusedError(
+                    f"no copy of {format_names(unchecked_names)} can be checked, but one may be intact, and a release "
+                    "would record the data as lost; see `runctl status`, or use --force to give the files up"
+                )
             note = " (forced, without a recorded off-site copy)" if uncopied_names else ""
+            note += " (forced, although an unchecked copy may be intact)" if unchecked_names else ""
             async for names in self._iterate_committed_names([] if request.is_dry_run else result.released):
                 message = f"released {names}: {request.reason}{note}"
                 self._store.record_event("files_released", message, actor=request.operator)
