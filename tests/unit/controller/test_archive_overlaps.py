@@ -1,12 +1,12 @@
 """Files that overlap other files, or a later dump."""
 
-import pytest
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
 from runctl.controller.run.archive.requests import _describe_unselected_span
 from runctl.model.archive import FileState
 from runctl.model.directives import Directives
+from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.protocol.archive import CopyState, FileSelection, ReleaseArchiveFiles
 from tests.support.run_control import build_slot
@@ -73,11 +73,53 @@ async def test_replaced_file_blocks_no_drain():
     assert list(surface.reconciler.list_drain_blockers("c")) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced file brings back data that was released")
 @run_in_loop
 async def test_replaced_file_is_not_listed_after_the_release_of_its_replacement():
     surface = await create_surface_with_trimmed_file()
     await surface.report_copies(build_file("replaced.hdf5", 0, 100), None, None, CopyState.PUBLISHED)
     await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.RELEASED)})
+    surface.trim_file(FILE)
     await surface.report_copies(FILE, None, None)
     assert await surface.read_stored_files() == []
+    await surface.reconciler.reconcile_copies()
+    assert await surface.read_stored_files() == []
+
+
+@run_in_loop
+async def test_new_controller_reads_the_release_logs_before_it_lists_a_file_of_trimmed_ticks():
+    surface = Surface()
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
+    surface.views[0].logged_release_names = None
+    await surface.report_copies(build_file("replaced.hdf5", 0, 100), None, None, CopyState.PUBLISHED)
+    surface.reconciler.releases.add_files([FILE])
+    surface.views[0].logged_release_names = {FILE.name}
+    await surface.reconciler.reconcile_copies()
+    assert await surface.read_stored_files() == []
+
+
+@run_in_loop
+async def test_staged_copy_of_trimmed_ticks_is_published_if_no_other_file_has_them():
+    surface = Surface()
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
+    await surface.report_copies(FILE, CopyState.STAGED)
+    assert (surface.views[0].delete_names, surface.views[0].publish_names) == (set(), {FILE.name})
+
+
+@run_in_loop
+async def test_staged_file_with_further_ticks_is_deleted_only_once_the_trims_are_known():
+    surface = Surface()
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    for are_trims_known in (False, True):
+        surface.reconciler.are_trims_known = are_trims_known
+        await surface.report_copies(RETURNED_FILE, None, CopyState.STAGED)
+        assert bool(surface.views[1].delete_names) == are_trims_known
+    assert await surface.read_stored_files() == [FILE]
+
+
+@run_in_loop
+async def test_staged_file_of_released_ticks_is_deleted():
+    surface = await create_surface_with_trimmed_file()
+    await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.RELEASED)})
+    await surface.report_copies(FILE, None, None)
+    await surface.report_copies(build_file("overtaken.hdf5", 0, 100), None, None, CopyState.STAGED)
+    assert surface.views[2].delete_names == {"overtaken.hdf5"}

@@ -1,7 +1,7 @@
 """Brings the catalogue and the archivers' disks into agreement, one file at a time.
 
 A published file is deleted only if it is released, withdrawn, damaged or surplus. One that the catalogue lacks, as
-after a restore of etcd, is added to the catalogue unless other files hold its ticks.
+after a restore of etcd, is added to the catalogue unless other files hold its ticks, or those were released.
 """
 
 import asyncio
@@ -14,15 +14,17 @@ from msgspec.structs import replace
 from runctl.controller.archive_planning import collect_log_ranges
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.release_logs import ReleaseLogs
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.etcd.process_tables import RESTART
 from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.formatting import format_count
 from runctl.model.ticks import MIN_TICK, Tick, clip_ranges, subtract_ranges
-from runctl.protocol.archive import CopyState
+from runctl.protocol.archive import CopyState, StreamRanges
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
 ABSENCE_TOLERANCE_S = 300.0
@@ -42,6 +44,7 @@ class CopyReconciler:
 
     def __post_init__(self) -> None:
         self.trimmed_ticks: dict[LogId, Tick] = {}
+        self.releases = ReleaseLogs(self._pool)
         # False while a cell has not confirmed that etcd has all its trims, which a rollback would have lowered.
         self.are_trims_known = False
         # Whether every cell has also confirmed that all its untrimmed ticks have a readable copy.
@@ -176,23 +179,42 @@ class CopyReconciler:
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file
-        if all(view.copies[name].state is CopyState.STAGED for view in holders):
-            is_replaced = can_delete = self._overlaps_archive(file)
+        is_staged = all(view.copies[name].state is CopyState.STAGED for view in holders)
+        # A recovery lists a file in spite of a release, which may have been that of a duplicate. So does the return of
+        # the released file itself, which an operator may have put back.
+        is_recovering = self._store.mirror.get_view(ARCHIVE_REBUILD).get() is not None
+        may_be_released = not is_recovering and name not in self.releases.files and self.is_partly_trimmed(file)
+        if may_be_released and self._is_awaiting_release_logs():
+            self._catalogue.unsettled_names.add(name)
+            return
+        others = self._catalogue.list_overlapping_files(file)
+        released = self.releases.list_ranges() if may_be_released else []
+        uncovered = list(_iterate_uncovered_ranges(file, [*filterfalse(self.has_no_usable_copy, others), *released]))
+        has_own_trimmed_ticks = any(
+            part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK) for part in uncovered
+        )
+        may_be_needed = has_own_trimmed_ticks or (bool(uncovered) and not self.are_trims_known)
+        if is_staged:
+            # It is either the result of a task that another has overtaken, or a repair copy that etcd has forgotten.
+            is_replaced = self._overlaps_archive(file) and not has_own_trimmed_ticks
         else:
             # A disk can return with a file that was withdrawn and archived again while the disk was away.
-            others = self._catalogue.list_overlapping_files(file)
-            is_replaced = bool(others) and not any(
-                not self.are_trims_known or part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK)
-                for part in _iterate_uncovered_ranges(file, filterfalse(self.has_no_usable_copy, others))
-            )
-            # The other files may have gap records where this one has fragments.
-            can_delete = False
+            is_replaced = (bool(others) or self.is_partly_trimmed(file)) and not may_be_needed
         if not is_replaced:
             await self._catalogue.commit_files({name: file})
             return
         self._replaced_names.add(name)
-        for view in holders if can_delete else ():
+        # A published file stays, because the other files may have gap records where it has fragments.
+        for view in holders if is_staged and not may_be_needed else ():
             view.add_order(view.delete_names, name)
+
+    def _is_awaiting_release_logs(self) -> bool:
+        return any(
+            view.logged_release_names is None
+            and not self.releases.has_read_log(view)
+            and _is_expected_back(view, _UNTRIMMED_ABSENCE_TOLERANCE_S)
+            for view in self._pool.views.values()
+        )
 
     def _overlaps_archive(self, file: ArchiveFile) -> bool:
         archived = collect_log_ranges(self._catalogue.list_untrimmed_files())
@@ -275,6 +297,8 @@ class CopyReconciler:
 
     async def _remove_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> None:
         is_released = file.state is FileState.RELEASED
+        if is_released:
+            self.releases.add_files([file])
         for view in holders:
             view.add_order(view.release_names if is_released else view.delete_names, file.name)
         # Without its entry, the untrimmed ticks of a released file would be archived again.
@@ -288,7 +312,7 @@ class CopyReconciler:
         self.trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
 
 
-def _iterate_uncovered_ranges(file: ArchiveFile, others: Iterable[ArchiveFile]) -> Iterator[LogRange]:
+def _iterate_uncovered_ranges(file: ArchiveFile, others: Iterable[ArchiveFile | StreamRanges]) -> Iterator[LogRange]:
     covered = collect_log_ranges(others)
     for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
         for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ())):

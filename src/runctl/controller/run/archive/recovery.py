@@ -17,7 +17,6 @@ from runctl.controller.run.archive.archivers import ArchiverPool
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
-from runctl.controller.run.archive.release_logs import ReleaseLogs
 from runctl.controller.servers.membership import Membership
 from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
@@ -58,7 +57,7 @@ class ArchiveRecovery:
 
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(ARCHIVE_REBUILD)
-        self._releases = ReleaseLogs(self._pool)
+        self._releases = self._copies.releases
         self._losses_by_file: dict[str, list[LogGap]] = {}
         # The files whose ticks have been removed from the losses without a file.
         self._subtracted_names: set[str] = set()
