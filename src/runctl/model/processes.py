@@ -115,6 +115,10 @@ class RestartRecord(Struct, frozen=True, kw_only=True):
             return "cancelled"
         return "running" if self.remaining_racks else "finished"
 
+    def has_drained_server(self, server: str) -> bool:
+        """A cancellation undrains `drained_servers` but leaves them listed, so a later drain is an operator's."""
+        return self.state == "running" and server in self.drained_servers
+
 
 def find_followed_partition(spec: ClusterSpec, process: ProcessSpec) -> str | None:
     """A follower that is not tied to a partition follows the first one."""

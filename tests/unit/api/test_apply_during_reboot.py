@@ -16,10 +16,6 @@ from runctl.protocol.maintenance import GetDrainStatus
 from tests.unit.api.test_store_backup import put_values
 from tests.unit.controller.test_archive_copies import create_surface_with_trimmed_file
 
-REBOOT_DRAIN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="apply removes an archiver that only `runctl reboot` has drained"
-)
-
 
 async def create_drain_router(puts):
     """Archivers a and b hold a trimmed file, and only the archive can block a drain."""
@@ -33,7 +29,7 @@ async def create_drain_router(puts):
     return surface.router
 
 
-@pytest.mark.parametrize("is_reboot", [False, pytest.param(True, marks=REBOOT_DRAIN_BUG)])
+@pytest.mark.parametrize("is_reboot", [False, True])
 def test_apply_keeps_an_archiver_whose_file_has_only_one_other_unchecked_copy(api, is_reboot):
     servers = [{"name": name, "host": f"{name}.invalid", "roles": ["archiver"]} for name in "abc"]
     site = {"name": "surface", "racks": [{"name": "r", "servers": servers}]}

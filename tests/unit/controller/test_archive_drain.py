@@ -1,6 +1,7 @@
 """An archiver counts as drained only on evidence that it holds no file's only copy."""
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.store import Transaction
@@ -95,3 +96,6 @@ async def test_rolling_reboot_needs_only_one_other_copy():
     await surface.store.commit(Transaction({}, {RESTART.prefix: RESTART.encode(record)}))
     assert not await drain_servers(surface, "a")
     assert await drain_servers(surface, "a", "b")
+    cancelled = replace(record, is_cancelled=True)
+    await surface.store.commit(Transaction({}, {RESTART.prefix: RESTART.encode(cancelled)}))
+    assert await drain_servers(surface, "a")

@@ -31,6 +31,7 @@ from runctl.config.changes import (
 )
 from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
 from runctl.etcd.members import explain_unsafe_member_change
+from runctl.etcd.process_tables import RESTART
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord, SlotCountChange
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.cells import assign_cells
@@ -38,6 +39,7 @@ from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.gaps import GapReason
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.model.ticks import MIN_TICK
 from runctl.protocol.maintenance import DrainState, GetDrainStatus
@@ -215,9 +217,13 @@ async def _plan_transition(
 async def _list_undrained_nodes(
     context: ApiContext, nodes: list[NodeSpec], directives_revision: int
 ) -> AsyncIterator[str]:
+    restart, restart_revision = await context.read_record(RESTART) if nodes else (None, 0)
+    revision = max(directives_revision, restart_revision)
     for node in nodes:
-        drain = await context.controller.call(GetDrainStatus(node.server.name, directives_revision))
-        if drain.state is not DrainState.DRAINED:
+        drain = await context.controller.call(GetDrainStatus(node.server.name, revision))
+        # The drain of a reboot relies on the archiver's return, so it has neither copied nor checked its files.
+        is_rebooting = node.kind is NodeKind.ARCHIVER and restart and restart.has_drained_server(node.server.name)
+        if drain.state is not DrainState.DRAINED or is_rebooting:
             yield f"{node.name} may hold data; use `runctl drain {node.server.name}` before removing it"
 
 

@@ -63,7 +63,9 @@ async def list_capacity(context: Context, _: Viewer) -> list[CapacityInfo]:
 @router.get("/drains/{server}")
 async def get_drain(context: Context, _: Viewer, server: str) -> DrainInfo:
     """Say what redundancy a drain of the server costs, and whether the server can be rebooted."""
-    _directives, revision = await _read_directives(context)
+    # A drain that an operator takes over from a reboot changes only RESTART.
+    entries = (await context.store.get_keys([DIRECTIVES.prefix, RESTART.prefix])).entries
+    revision = max(entry.revision for entry in entries)
     status = await context.controller.call(GetDrainStatus(resolve_server(context.spec, server).name, revision))
     return DrainInfo(**asdict(status), can_reboot=status.state is DrainState.DRAINED)
 
@@ -94,7 +96,7 @@ async def _decide_repeated_drain(
     """Take over a drain that a rolling reboot has requested, because the reboot would undo it."""
     restart, restart_revision = await context.read_record(RESTART)
     compares = {DIRECTIVES.build_key(): revision, RESTART.build_key(): restart_revision}
-    if restart is None or restart.state != "running" or drain.server not in restart.drained_servers:
+    if restart is None or not restart.has_drained_server(drain.server):
         return Decision(drain, compares=compares)
     restart = replace(restart, drained_servers=tuple(name for name in restart.drained_servers if name != drain.server))
     message = f"requested a drain of server {drain.server}, which now outlasts the rolling reboot"

@@ -130,7 +130,7 @@ class CopyReconciler:
     def _is_leaving(self, view: ArchiverView) -> bool:
         """An operator's drain may precede a removal. A server that `runctl reboot` drains returns with its files."""
         restart = self._store.mirror.get_view(RESTART).get()
-        return not (restart and view.member.node.server.name in restart.drained_servers)
+        return not (restart and restart.has_drained_server(view.member.node.server.name))
 
     def _count_expected_copies(self) -> int:
         servers = {member.node.server.name for member in self._pool.list_members()}
