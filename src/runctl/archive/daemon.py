@@ -80,7 +80,7 @@ class Archiver:
         try:
             self._repository.measure_space(None)
         except OSError as error:
-            raise RefusedError(f"cannot access {self._repository.directory}: {error}") from error
+            raise RefusedError(f"cannot access the archive's volume: {error}") from error
 
     def _start_task(self, task: WriteTask | CopyTask, disk_capacity_bytes: int | None) -> None:
         copy = self._repository.describe_copy(task.name)

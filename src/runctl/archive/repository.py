@@ -52,17 +52,18 @@ def read_released_files(node_directory: Path) -> list[ArchiveFile]:
 def _read_unlogged_releases(node_directory: Path) -> dict[Path, ArchiveFile]:
     files = {}
     for path in node_directory.glob(f"manifests/*{_RELEASED_SUFFIX}"):
-        with contextlib.suppress(FileNotFoundError):
-            if file := _read_manifest(path):
-                files[path] = file
+        if file := _read_manifest(path):
+            files[path] = file
     return files
 
 
 def _read_manifest(path: Path) -> ArchiveFile | None:
     try:
         return decode_versioned(path.read_bytes(), _Manifest, FORMAT_VERSION, path).file
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        logger.warning("ignoring the malformed manifest %s: %s", path, error)
+    except FileNotFoundError:
+        return None
+    except (msgspec.DecodeError, UnicodeDecodeError, OSError) as error:
+        logger.warning("ignoring the malformed or unreadable manifest %s: %s", path, error)
         return None
 
 
@@ -89,14 +90,14 @@ class FileRepository:
         # This start may have created the node's directory too.
         for directory in self.directory.parents[:2]:
             sync_directory(directory)
+        unfinished_paths = set(self.directory.glob(f"*{WRITING_SUFFIX}"))
         for manifest_path in self._manifest_directory.iterdir():
             if manifest_path.name.startswith("."):
                 # The temporary file of an interrupted `write_file_atomically`.
                 manifest_path.unlink()
-            elif (copy := self._load_copy(manifest_path)) and self._is_complete(copy):
-                self._set_copy(copy.file.name, copy)
-        staged_paths = {self.get_path(name, copy.state) for name, copy in self.copies.items()}
-        for path in set(self.directory.glob(f"*{WRITING_SUFFIX}")) - staged_paths:
+            elif manifest_path.suffix != _RELEASED_SUFFIX and not self._load_initial_copy(manifest_path):
+                unfinished_paths.discard(self.get_path(manifest_path.stem, CopyState.STAGED))
+        for path in unfinished_paths - {self.get_path(name, copy.state) for name, copy in self.copies.items()}:
             path.unlink()
         self._unlogged_releases = _read_unlogged_releases(self.directory.parent)
         for file in self._unlogged_releases.values():
@@ -139,6 +140,8 @@ class FileRepository:
 
     def measure_space(self, limit_bytes: int | None) -> tuple[int, int]:
         """Return the capacity and the free bytes, within `limit_bytes` and what the file system has left."""
+        # Without this directory, no copy can be staged or released.
+        self._manifest_directory.stat()
         usage = shutil.disk_usage(self.directory)
         capacity_bytes = self.used_bytes + max(0, usage.free - int(usage.total * _FILE_SYSTEM_RESERVE_FRACTION))
         capacity_bytes = min(capacity_bytes, limit_bytes or capacity_bytes)
@@ -250,6 +253,17 @@ class FileRepository:
             for copy in copies
             if copy and copy.state is not CopyState.STAGED
         ]
+
+    def _load_initial_copy(self, manifest_path: Path) -> bool:
+        """Return False if the manifest or its data file cannot be read, so that a staged file may be complete."""
+        try:
+            copy = self._load_copy(manifest_path)
+            if copy and self._is_complete(copy):
+                self._set_copy(copy.file.name, copy)
+        except OSError as error:
+            logger.warning("ignoring the unreadable data file of %s: %s", manifest_path, error)
+            return False
+        return copy is not None
 
     def _is_complete(self, copy: FileCopy) -> bool:
         """A crash during the replacement of a vanished copy leaves a partial file beside the earlier manifest."""

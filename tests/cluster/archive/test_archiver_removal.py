@@ -79,3 +79,20 @@ def test_lower_replica_count_keeps_an_intact_copy(start_cluster):
     cluster.apply_config(cluster.read_config() | {"replica_count": 1})
     wait_until(lambda: len(list_surface_paths(cluster, f"{file.name}*")) == 1)
     assert has_checksum(paths[1], file.sha256)
+
+
+def test_archiver_without_one_of_its_directories_is_shown_as_failed(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+
+    def get_state():
+        return next(disk.state for disk in cluster.client.list_storage() if disk.server == "surface-s1")
+
+    manifest_directory = wait_until(
+        lambda: next(cluster.layout.directory.glob("servers/surface-s1/**/manifests"), None)
+    )
+    wait_until(lambda: all(disk.free_bytes for disk in cluster.client.list_storage()))
+    for directory in (manifest_directory.with_name("files"), manifest_directory):
+        unmounted_directory = directory.rename(directory.with_name("unmounted"))
+        wait_until(lambda: get_state() == "failed")
+        unmounted_directory.rename(directory)
+        wait_until(lambda: get_state() == "ready")

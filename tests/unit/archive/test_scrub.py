@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -184,3 +185,17 @@ async def test_scrub_reaches_every_copy_although_each_restart_interrupts_it(tmp_
         return names[0]
 
     assert {await scrub_first_copy(), await scrub_first_copy()} == set(repository.copies)
+
+
+@pytest.mark.parametrize("state", [CopyState.STAGED, CopyState.PUBLISHED])
+@run_in_loop
+async def test_unreadable_manifest_neither_prevents_a_start_nor_costs_its_data_file(tmp_path, monkeypatch, state):
+    repository = open_repository(tmp_path)
+    await stage_from_logs(repository)
+    await repository.change_state(NAME, CopyState.STAGED, state)
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", raise_io_error)
+        repository = open_repository(tmp_path)
+        await repository.load_returned_copies()
+        assert not repository.copies and not await repository.list_vanished_files()
+    assert open_repository(tmp_path).copies[NAME].state is state

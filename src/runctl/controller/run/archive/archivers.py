@@ -42,6 +42,8 @@ class ArchiverView:
     # Whether the archiver answers, and `copies` follows its disk.
     is_current: bool = False
     is_draining: bool = False
+    # Why its latest poll failed. It refuses polls if it cannot access its volume.
+    poll_error: TransportError | None = None
     # The task that it runs, or that the next poll gives it.
     task: WriteTask | CopyTask | None = None
     is_task_sent: bool = True
@@ -186,6 +188,7 @@ class ArchiverPool:
                     await self._run_session(view, view.member.connection)
                 except TransportError as error:
                     logger.info("%s stopped answering: %s", view.member.node.name, error)
+                    view.poll_error = error
                 view.is_current, view.task, view.is_task_sent = False, None, True
                 for names in (view.publish_names, view.delete_names, view.release_names, view.missing_files):
                     names.clear()
@@ -205,7 +208,7 @@ class ArchiverPool:
             poll = self._build_poll(view, session)
             view.is_task_sent = True
             report = await connection.call(poll, DISK_CALL_TIMEOUT_S)
-            view.last_heartbeat_time = asyncio.get_running_loop().time()
+            view.last_heartbeat_time, view.poll_error = asyncio.get_running_loop().time(), None
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)

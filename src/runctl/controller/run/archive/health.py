@@ -9,7 +9,7 @@ from runctl.controller.disk_health import classify_silent_disk
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.run.cells import CellMonitor
-from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.shift_tables import ALARMS
 from runctl.frontend.clock import get_monotonic_time
@@ -18,6 +18,7 @@ from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import CellId, NodeKind
 from runctl.model.ticks import to_seconds
 from runctl.protocol.maintenance import DiskState, DiskStatus
+from runctl.transport.errors import RefusedError
 
 # Beyond the duration of one file, which is the backlog's normal age.
 _BACKLOG_TOLERANCE_FILES = 5
@@ -72,13 +73,26 @@ class ArchiveHealth:
                 site=server.site,
                 rack=server.rack,
                 kind=NodeKind.ARCHIVER,
-                state=_classify_disk(view) if member.is_alive else classify_silent_disk(self._membership, member),
+                state=self._classify_disk(member, view),
                 capacity_bytes=report.capacity_bytes if report else 0,
                 used_bytes=report.used_bytes if report else 0,
                 free_bytes=report.free_bytes if report else 0,
                 backlog_bytes=round(share * self._backlog_bytes),
                 write_bytes_per_s=share * capture_rate if member.is_alive and report else None,
             )
+
+    def _classify_disk(self, member: Member, view: ArchiverView | None) -> DiskState:
+        if member.node.name in self._store.directives.lost_nodes:
+            return DiskState.LOST
+        if not member.is_alive:
+            return classify_silent_disk(self._membership, member)
+        if view and view.poll_error:
+            return DiskState.FAILED if isinstance(view.poll_error, RefusedError) else DiskState.UNKNOWN
+        if view and view.is_draining:
+            return DiskState.DRAINING
+        if view and view.report and view.free_bytes <= _FILLING_FREE_FRACTION * view.report.capacity_bytes:
+            return DiskState.FILLING if view.free_bytes else DiskState.FULL
+        return DiskState.READY
 
     def list_conditions(self) -> list[Condition]:
         """A new controller keeps each alarm of its predecessor until it can assess that condition itself."""
@@ -171,11 +185,3 @@ class ArchiveHealth:
                 f"{format_count(replica_count, 'intact copy', 'intact copies')}",
                 remedy="the copies are restored automatically if another archiver is up and has space",
             )
-
-
-def _classify_disk(view: ArchiverView | None) -> DiskState:
-    if view and view.is_draining:
-        return DiskState.DRAINING
-    if view and view.report and view.free_bytes <= _FILLING_FREE_FRACTION * view.report.capacity_bytes:
-        return DiskState.FILLING if view.free_bytes else DiskState.FULL
-    return DiskState.READY
