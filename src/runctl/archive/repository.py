@@ -217,9 +217,14 @@ class FileRepository:
                     self.set_read_error(name, "it has returned, and has not been checked yet")
 
     async def restore_manifest(self, file: ArchiveFile) -> None:
-        """Describe a data file whose manifest is missing or malformed by its catalogue entry, `file`."""
+        """Describe a data file by its catalogue entry, `file`, if its manifest is missing, malformed or disproved."""
         async with self._lock:
-            if file.name not in self.copies:
+            listed = self.copies.get(file.name)
+            if listed and listed.state is CopyState.DAMAGED and listed.file.sha256 != file.sha256:
+                await asyncio.to_thread(self._write_manifest, file)
+                # `load_returned_copies` adds it again, and has it checked.
+                self.forget_vanished_copy(file.name)
+            elif listed is None:
                 copy = await asyncio.to_thread(self._find_copy, file)
                 if copy and copy.state is not CopyState.STAGED:
                     await asyncio.to_thread(self._write_manifest, file)

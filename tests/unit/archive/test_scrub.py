@@ -199,3 +199,15 @@ async def test_unreadable_manifest_neither_prevents_a_start_nor_costs_its_data_f
         await repository.load_returned_copies()
         assert not repository.copies and not await repository.list_vanished_files()
     assert open_repository(tmp_path).copies[NAME].state is state
+
+
+@run_in_loop
+async def test_copy_with_a_wrong_manifest_is_checked_against_the_catalogue(tmp_path):
+    repository, _ = await serve_published_file(tmp_path)
+    file, manifest_path = repository.copies[NAME].file, tmp_path / "manifests" / f"{NAME}.json"
+    manifest_path.write_text(manifest_path.read_text().replace(file.sha256, "0" * 64))
+    repository = open_repository(tmp_path)
+    assert not await Scrubber(repository).start_check(NAME)
+    await Archiver(repository, None).handle_poll(None, build_poll(missing_files=[file]))
+    await scrub_until_reported(repository, CopyState.PUBLISHED)
+    assert open_repository(tmp_path).get_published_file(NAME) == file

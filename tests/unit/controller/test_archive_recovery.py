@@ -3,6 +3,8 @@
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+from msgspec.structs import replace
+
 from runctl.controller.run.archive.recovery import ArchiveRecovery
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.store import Transaction
@@ -65,3 +67,17 @@ async def test_catalogue_is_incomplete_while_one_archiver_is_silent():
         await recovery._releases.read_logs()
         await recovery.reconcile_catalogue()
         assert recovery.is_catalogue_complete == is_current
+
+
+@run_in_loop
+async def test_catalogue_entry_from_a_wrong_manifest_is_corrected_by_a_checked_copy():
+    surface, wrong_file = Surface(), replace(FILE, sha256="b")
+    first, second, _ = surface.views
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
+    second.copies[FILE.name] = FileCopy(FILE, CopyState.PUBLISHED)
+    await surface.report_copies(wrong_file, CopyState.PUBLISHED)
+    assert first.verify_names == second.verify_names == {FILE.name}
+    second.verified_names.add(FILE.name)
+    await surface.report_copies(wrong_file, CopyState.DAMAGED)
+    assert await surface.read_stored_files() == [FILE]
+    assert surface.list_loss_reasons() == []

@@ -88,6 +88,7 @@ class CopyReconciler:
                 holders = [view for view in holders if name in view.copies]
             file = self._catalogue.files.get(name)
             if file and file.state is FileState.STORED:
+                file = await self._correct_entry(file, holders)
                 if self._reconcile_stored_file(file, holders) and not await self._withdraw_if_lost(file):
                     underreplicated_files.append(file)
             elif file:
@@ -227,6 +228,15 @@ class CopyReconciler:
         ranges = iterate_log_ranges(file.stream, file.ranges)
         return any(start < self.trimmed_ticks.get((slot, stream), MIN_TICK) for slot, stream, start, _ in ranges)
 
+    async def _correct_entry(self, file: ArchiveFile, holders: list[ArchiverView]) -> ArchiveFile:
+        """An entry that a recovery took from a corrupt manifest gives way to a manifest that its data has confirmed."""
+        checked = [view.copies[file.name].file for view in holders if file.name in view.verified_names]
+        if not checked or any(view.has_intact_copy(file) for view in holders):
+            return file
+        if checked[0].sha256 != file.sha256:
+            await self._catalogue.commit_files({file.name: replace(checked[0], offsite_copy=file.offsite_copy)})
+        return self._catalogue.files[file.name]
+
     def _reconcile_stored_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> bool:
         """Publish staged copies and delete needless ones. Return whether `file` needs another copy."""
         replica_count = self._membership.spec.replica_count
@@ -237,16 +247,19 @@ class CopyReconciler:
             self._delete_surplus_copies(file.name, holders, _order_by_rack_diversity(current)[:replica_count])
             return False
         is_evacuating = any(view.is_draining and self._is_leaving(view) for view in holders)
+        # Only the data shows whether the catalogue or such a holder's manifest has the wrong SHA-256.
+        mismatched = [view for view in holders if view.copies[file.name].file.sha256 != file.sha256]
         for view in holders:
-            if not is_evacuating:
+            is_published = view.is_current and view.copies[file.name].state is CopyState.PUBLISHED
+            if not is_evacuating and not mismatched:
                 view.cancel_verification(file.name)
-            elif view in current and file.name not in view.verified_names:
+            elif (is_published if mismatched else view in current) and file.name not in view.verified_names:
                 view.verify_names.add(file.name)
         if len(current) >= replica_count:
             return False
         self._catalogue.unsettled_names.add(file.name)
         for view in () if intact or staged else self._pool.views.values():
-            if view.is_current and view not in holders:
+            if view.is_current and (view not in holders or view in mismatched):
                 view.missing_files[file.name] = file
         for view in staged:
             view.add_order(view.publish_names, file.name)
