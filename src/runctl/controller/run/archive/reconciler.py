@@ -34,6 +34,7 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.alarms import ISOLATION_KEY
+from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import CellId, NodeKind, Stream
 from runctl.model.slot_ranges import SlotRanges, expand_slots
@@ -135,7 +136,8 @@ class ArchiveReconciler:
 
     async def _plan_files(self) -> dict[LogId, Tick]:
         """Have the cells plan the next files, and return the logs' new trimmed ticks."""
-        request, plans = self._build_plan_request(), []
+        protected = list(filter(self.copies.is_protected, self._catalogue.untrimmed_files.values()))
+        request, plans = self._build_plan_request(protected), []
 
         async def fetch_plan(cell: CellId) -> None:
             with contextlib.suppress(TransportError):
@@ -147,15 +149,17 @@ class ArchiveReconciler:
         await asyncio.gather(*(fetch_plan(cell) for cell, summary in summaries.items() if summary.is_reconciling))
         files = [file for plan in plans for file in plan.files]
         self._assigner.planned_files = sorted(files, key=lambda file: (not file.key.dump_numbers, file.key.stop_tick))
+        # A copy can fail while the cells plan.
+        if not all(map(self.copies.is_protected, protected)):
+            return {}
         return {(slot, stream): tick for plan in plans for slot, stream, tick in map(astuple, plan.trims)}
 
-    def _build_plan_request(self) -> PlanArchive:
+    def _build_plan_request(self, protected: list[ArchiveFile]) -> PlanArchive:
         catalogue, views = self._catalogue, self._pool.views.values()
         new_names = catalogue.unsettled_names - catalogue.files.keys()
         staged = [view.copies[name].file for name in new_names for view in views if name in view.copies]
         tasks = [task for task in self._pool.list_awaited_tasks() if isinstance(task, WriteTask)]
         released = self._recovery.list_released_ranges()
-        protected = [file for file in catalogue.untrimmed_files.values() if self.copies.is_protected(file)]
         return PlanArchive(
             trims_revision=catalogue.get_trims_revision(),
             directives_revision=self._store.mirror.get_view(DIRECTIVES).get_revision(),
