@@ -16,9 +16,10 @@ run controller has neither for over a second, and never gets the inventory of a 
 - A run controller that was still recovering had not registered its blockers, so `get servers` showed `drained`.
 - A cell that is rebuilding its logs does not know a storage server's extents yet, so it no longer confirms a drain.
 
-The last two come from reading, and have no test of their own.
+The last two come from reading. So does a later one: after `undrain` and `drain`, a cell's answer to the first drain was used until its next summary.
+A summary must now be as new as the drain.
 
-**Test.** `tests/unit/controller/test_archive_drain.py`, `tests/cluster/archive/test_archiver_removal.py`.
+**Test.** `tests/unit/controller/test_archive_drain.py`, `tests/unit/controller/test_drain_evidence.py`, `tests/cluster/archive/test_archiver_removal.py`.
 
 **Cost.** An archiver that was drained and switched off before a change of run controller shows as `down` instead of `off`, and
 must return or be declared lost before its removal. A drain also waits for the copy of an untrimmed file, if another archiver has room.

@@ -60,6 +60,10 @@ class CellMonitor:
         self._changed = Broadcast()
         # The control revision of the latest change of exclusions, which status must reflect as soon as it is made.
         self._exclusions_revision = self._mirror.get_view(CONTROL).get_revision()
+        # By draining server, a revision of the directives from which on it has been draining without interruption.
+        self._drain_revisions: dict[str, int] = {}
+        self._observe_directives()
+        self._mirror.get_view(DIRECTIVES).listeners.append(self._observe_directives)
         self.client = CellClient(peers, membership.spec)
         # Each is called with every new summary.
         self.listeners: list[Callable[[CellId, CellSummary], None]] = []
@@ -182,10 +186,14 @@ class CellMonitor:
             yield "it runs the active controller of a cell"
         if server not in self._membership.spec.cells_by_server:
             return
+        # An older summary may describe an earlier drain, after which the server has taken work again.
+        drain_revision = self._drain_revisions.get(server, 0)
         # Only a cell's own controller knows whether its leases or extents name the server. While it rebuilds the logs
         # after a loss of etcd's state, the server can hold extents that it does not know yet.
         for cell in self.cell_ids:
-            blockers = summaries[cell].drain_blockers if cell in summaries and not summaries[cell].is_rebuilding else {}
+            summary, blockers = summaries.get(cell), {}
+            if summary and not summary.is_rebuilding and summary.directives_revision >= drain_revision:
+                blockers = summary.drain_blockers
             yield from blockers.get(server, [f"the controller of cell {cell} has not confirmed the drain"])
 
     def send_directory(self, member: Member) -> None:
@@ -208,6 +216,10 @@ class CellMonitor:
     def _observe_control(self, _key: str, old: ControlRecord | None, new: ControlRecord | None) -> None:
         if (old and old.exclusions) != (new and new.exclusions):
             self._exclusions_revision = self._mirror.get_view(CONTROL).get_revision()
+
+    def _observe_directives(self, *_: object) -> None:
+        revision, servers = self._mirror.get_view(DIRECTIVES).get_revision(), self._store.directives.draining_servers
+        self._drain_revisions = {server: self._drain_revisions.get(server, revision) for server in servers}
 
     def _observe_term(self, key: str, _old: TermRecord | None, record: TermRecord | None) -> None:
         """The new term is lower than an earlier one if etcd and all of the cell's processes have forgotten that."""
