@@ -85,10 +85,11 @@ class CopyReconciler:
             holders = [view for view in self._pool.views.values() if name in view.copies]
             if holders and name not in self._catalogue.files:
                 await self._catalogue_file(name, holders)
-                holders = [view for view in holders if name in view.copies]
+            elif holders:
+                await self._correct_sha256(self._catalogue.files[name], holders)
+            holders = [view for view in holders if name in view.copies]
             file = self._catalogue.files.get(name)
             if file and file.state is FileState.STORED:
-                file = await self._correct_entry(file, holders)
                 if self._reconcile_stored_file(file, holders) and not await self._withdraw_if_lost(file):
                     underreplicated_files.append(file)
             elif file:
@@ -228,14 +229,14 @@ class CopyReconciler:
         ranges = iterate_log_ranges(file.stream, file.ranges)
         return any(start < self.trimmed_ticks.get((slot, stream), MIN_TICK) for slot, stream, start, _ in ranges)
 
-    async def _correct_entry(self, file: ArchiveFile, holders: list[ArchiverView]) -> ArchiveFile:
+    async def _correct_sha256(self, file: ArchiveFile, holders: list[ArchiverView]) -> None:
         """An entry that a recovery took from a corrupt manifest gives way to a manifest that its data has confirmed."""
-        checked = [view.copies[file.name].file for view in holders if file.name in view.verified_names]
-        if not checked or any(view.has_intact_copy(file) for view in holders):
-            return file
-        if checked[0].sha256 != file.sha256:
-            await self._catalogue.commit_files({file.name: replace(checked[0], offsite_copy=file.offsite_copy)})
-        return self._catalogue.files[file.name]
+        if any(view.has_intact_copy(file) for view in holders):
+            return
+        for checked in [view.copies[file.name].file for view in holders if file.name in view.verified_names]:
+            if (checked.ranges, checked.size_bytes) == (file.ranges, file.size_bytes):
+                await self._catalogue.commit_files({file.name: replace(file, sha256=checked.sha256)})
+                return
 
     def _reconcile_stored_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> bool:
         """Publish staged copies and delete needless ones. Return whether `file` needs another copy."""
