@@ -10,9 +10,23 @@ fenced only the old spec's storage nodes.
 
 **Fix.** The recovery asks every agent for its cached spec (`GetCachedSpec`), and writes the newest with its own generation. A run
 controller also asks an agent that it does not know, if that registers with a newer generation, so the fix does not depend on any
-server of the first day. While the seen generation is missing, the recovery waits for every reachable agent and for a majority.
-After that it takes the generation for one that was lost before any agent had it, and goes on with the newest spec that it found.
+server of the first day.
 
-**Test.** `tests/simulation/test_wiped_store.py::test_controllers_with_an_old_bundle_recover_the_spec_of_the_agents`.
+**The remainder.** While the seen generation was missing, the first fix waited only for a majority of the agents, and then replaced
+a generation that the others had. Silence is no evidence, so the recovery now waits for every agent. `store recover` ends the wait,
+as it does that of a cold start. If nobody has seen any generation, the bundle's spec gets generation 1 instead of 2, so that a
+returning agent's generation 2 still replaces it.
 
-**Cost.** One new daemon request, and one round trip to each agent per recovery (not measured).
+| Rejected | Why |
+|---|---|
+| Adopt the newer spec when its holder returns | Until then the cells would fence too few storage nodes, and commit gaps over saved data. |
+| Let a majority of agents sync a spec before it is committed | `apply` would fail when it is most needed, with half of the servers down, and a recovery could pick a proposal that was refused. |
+
+The real test also showed that the remedy for this wait never reached `status`: the cells' condition with the same key replaced it.
+It is now `configuration_missing`.
+
+**Test.** `tests/simulation/test_wiped_store.py::test_controllers_with_an_old_bundle_recover_the_spec_of_the_agents`, and
+`test_minority_spec.py` in `tests/simulation` and `tests/cluster/store`.
+
+**Cost.** One new daemon request, and one round trip to each agent per recovery (not measured). If a generation has been seen, no
+running agent has it, and a server is down, the recovery waits for that server or for an operator. After a blackout nothing is captured meanwhile.

@@ -6,7 +6,7 @@ unless a row links to a bug with a test.
 
 | Place | Action | Answer |
 |---|---|---|
-| `RunStateRecovery._build_spec_puts` | Chooses the storage nodes that are fenced | Yes, an old bundle. [Fixed](bug-recovery-applies-stale-bundle.md). A generation that only a minority of agents has, all of them down, is still replaced. |
+| `RunStateRecovery._build_spec_puts` | Chooses the storage nodes that are fenced | Yes, an old bundle. [Fixed](bug-recovery-applies-stale-bundle.md). So is a generation that only absent agents have. |
 | `RunStateRecovery._settle_records` | Ends a run whose stop nobody remembers | Yes, at the last known tick. It deletes nothing, and the true record [now replaces it](bug-restore-keeps-truncated-run.md). |
 | `RunStateRecovery._restore_control` | Clears declarations, replicas and a rolling restart | No loss: a cleared declaration makes the cells wait. |
 | `CellRecovery._retire_leases` | Replaces all leases | No. The retired lease is fenced only when every storage node has answered or is declared lost. |

@@ -14,12 +14,8 @@ from tests.simulation.commands import Operator
 from tests.simulation.faults import get_host, kill_nodes
 from tests.simulation.test_store_rollback import roll_back_store
 
-MINORITY_SPEC_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a recovery replaces a configuration that only agents that are down have"
-)
 
-
-@pytest.mark.parametrize("is_agent_down", [False, pytest.param(True, marks=MINORITY_SPEC_BUG)])
+@pytest.mark.parametrize("is_agent_down", [False, True])
 def test_spec_that_one_agent_has_outlives_a_recovery(is_agent_down, monkeypatch):
     run_types = (RunTypeSpec(name="physics"), RunTypeSpec(name="added"))
 

@@ -22,9 +22,9 @@ def list_members() -> None:
 
 
 def recover_store(
-    absent_servers: Annotated[list[str], typer.Argument(help="Every etcd server that is down.")],
+    absent_servers: Annotated[list[str], typer.Argument(help="Every server that etcd or its recovery waits for.")],
 ) -> None:
-    """Start etcd without waiting for the named servers. Writes that only they hold are lost."""
+    """Start or recover etcd without waiting for the named servers. Writes that only they hold are lost."""
     _print_members(create_client().recover_store(absent_servers))
 
 

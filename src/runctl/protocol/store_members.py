@@ -73,3 +73,14 @@ class SkipAbsentMembers(Request[Done]):
     """
 
     servers: list[str]
+
+
+class AgentsSkipped(Message):
+    # False if no recovery was waiting for an agent, so that the request had no effect.
+    was_waiting: bool
+
+
+class SkipAbsentAgents(Request[AgentsSkipped]):
+    """To the run controller: an operator's decision to recover etcd without the specs that `servers` have cached."""
+
+    servers: list[str]

@@ -9,7 +9,7 @@ from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError,
 from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, RestoreRequest, RestoreResult, StoreMember
 from runctl.api_server.auth import ConfirmedExpert, Expert, Viewer
 from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
-from runctl.api_server.context import Context
+from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.store_restore import decode_restored_values, plan_restore
 from runctl.api_server.token_registry import TokenRegistry
@@ -26,7 +26,7 @@ from runctl.model.formatting import format_count
 from runctl.model.health import format_names
 from runctl.model.spec import compute_quorum
 from runctl.model.ticks import floor_to_grid
-from runctl.protocol.store_members import MemberState, SkipAbsentMembers
+from runctl.protocol.store_members import MemberState, SkipAbsentAgents, SkipAbsentMembers
 
 router = APIRouter()
 SERVICES = [StoreGuard]
@@ -45,14 +45,18 @@ async def list_store_members(context: Context, _: Viewer) -> list[StoreMember]:
 
 @router.post("/store/recover")
 async def recover_store(context: Context, principal: Expert, request: RecoverStoreRequest) -> list[StoreMember]:
-    """Let a cold start go on without members that will not return."""
+    """Let a cold start or a recovery go on without servers that will not return."""
     with contextlib.suppress(StoreUnavailableError):
         await context.get_service(TokenRegistry).confirm_principal(principal)
     servers = {server.name: server for server in list_member_servers(context.spec)}
+    reports = await fetch_member_reports(context.peers, servers.values())
+    if any(report.has_leader for report in reports) and await _skip_absent_agents(context, request.absent_servers):
+        message = f"recovered etcd without the configuration of {format_names(request.absent_servers)}"
+        await context.record_event(principal.name, "store_started", message)
+        return await list_store_members(context, principal)
     for name in request.absent_servers:
         if name not in servers:
             raise NotFoundError.from_name("etcd server", name, servers)
-    reports = await fetch_member_reports(context.peers, servers.values())
     absent_servers = sorted(servers.keys() - {report.server for report in reports})
     if len(reports) < compute_quorum(len(servers)):
         raise CommandRefusedError(
@@ -72,6 +76,11 @@ async def recover_store(context: Context, principal: Expert, request: RecoverSto
     await context.store.get_keys([], SLOW_COMMAND_TIMEOUT_S)
     await context.record_event(principal.name, "store_started", f"started etcd without {format_names(absent_servers)}")
     return await list_store_members(context, principal)
+
+
+async def _skip_absent_agents(context: ApiContext, servers: list[str]) -> bool:
+    """Return False if the recovery of an older store is not waiting for any agent."""
+    return (await context.controller.call(SkipAbsentAgents(servers))).was_waiting
 
 
 @router.get("/store/backup", response_class=Response)

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.membership import Member, Membership
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.node.signals import Signal
@@ -58,23 +58,24 @@ class AgentSpecs:
                 del self._unknown_agents[name]
                 connection.close(f"node={name} is not in the spec")
 
-    async def fetch_newest_spec(self, seen_generation: int) -> bool:
-        """Ask all agents. Return False if `seen_generation` is missing, and one that did not answer may have it.
-
-        A generation that was lost within moments of its commit has reached no agent, so a minority that is down does
-        not hold up the recovery.
-        """
+    async def fetch_newest_spec(self, seen_generation: int) -> set[str]:
+        """Ask all agents. If `seen_generation` is still missing, return the servers of those that did not answer."""
         agents = self._membership.list_members(NodeKind.AGENT)
-        reachable = sorted(
-            (agent for agent in agents if agent.is_reachable), key=lambda agent: -agent.marks.spec_generation
-        )
-        connections = [agent.connection for agent in reachable if agent.connection]
-        answers: list[bool] = []
-        for batch in (connections[:FIRST_SOURCE_COUNT], connections[FIRST_SOURCE_COUNT:]):
-            answers += await asyncio.gather(*map(self._fetch_spec, batch))
+        reachable = [agent for agent in agents if agent.is_reachable]
+        reachable.sort(key=lambda agent: -agent.marks.spec_generation)
+        answered_names = set()
+
+        async def ask_agent(agent: Member) -> None:
+            if agent.connection and await self._fetch_spec(agent.connection):
+                answered_names.add(agent.node.name)
+
+        for batch in (reachable[:FIRST_SOURCE_COUNT], reachable[FIRST_SOURCE_COUNT:]):
+            await asyncio.gather(*map(ask_agent, batch))
         if self.get_newest_spec().generation >= seen_generation:
-            return True
-        return all(answers) and not self._unknown_agents and 2 * len(answers) > len(agents)
+            return set()
+        # A spec that was fetched meanwhile can list more agents.
+        names = {agent.node.name for agent in self._membership.list_members(NodeKind.AGENT)} - answered_names
+        return {name.removeprefix(f"{NodeKind.AGENT}-") for name in (*names, *self._unknown_agents)}
 
     async def _fetch_spec(self, connection: Connection) -> bool:
         """Return whether the agent has answered."""

@@ -27,11 +27,12 @@ from runctl.etcd.store import LIST_TIMEOUT_S, STORE_RETRY_INTERVAL_S, Outcome, S
 from runctl.model.archive import build_archive_rebuild
 from runctl.model.control import ControlRecord
 from runctl.model.formatting import format_tick
-from runctl.model.health import Condition, Health
+from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import RecordT, merge_records
 from runctl.model.spec import ClusterSpec, select_spread_nodes
 from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
+from runctl.protocol.store_members import AgentsSkipped, SkipAbsentAgents
 from runctl.runs.change import ControlChange
 from runctl.runs.restoration import (
     build_registry_version_put,
@@ -41,7 +42,8 @@ from runctl.runs.restoration import (
     skip_used_numbers,
 )
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, RUNS
-from runctl.transport.errors import TransportError
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
@@ -63,7 +65,9 @@ class RunStateRecovery:
         self._requests = self._store.mirror.get_view(RECOVERY)
         self._cell_orders = self._store.mirror.get_view(CELL_RECOVERIES)
         self._evidence: str | None = None
-        self._is_waiting_for_spec = False
+        # The servers that have not answered while no agent provides the latest spec, and those that an operator skips.
+        self._awaited_servers: set[str] = set()
+        self._skipped_servers: set[str] = set()
 
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
@@ -74,16 +78,23 @@ class RunStateRecovery:
             while not (await self._collect_state() and await self._restore_control(evidence)):
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
             self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
-        self._evidence = None
+        self._evidence, self._awaited_servers = None, set()
         self._detector.has_seen_active_controller = True
         self._requests.listeners.append(self._observe_request)
 
     def list_conditions(self) -> Iterator[Condition]:
-        if self._evidence:
+        # It has its own key, because the cells' `store_recovery` would replace its remedy.
+        if self._awaited_servers:
+            yield Condition(
+                key="configuration_missing",
+                health=Health.DEGRADED,
+                cause="etcd is older than the cluster, and no agent that answers has the latest configuration",
+                remedy=f"start the servers {format_names(sorted(self._awaited_servers))}, because they may have it; "
+                "if they will not return, give their names to `runctl store recover`",
+            )
+        elif self._evidence:
             cause = f"etcd is older than the cluster ({self._evidence}), so it is being recovered from storage"
             remedy = "none; this takes a few seconds"
-            if self._is_waiting_for_spec:
-                remedy = "start the servers that are down; no agent that answers has the latest configuration"
             yield Condition(key="store_recovery", health=Health.DEGRADED, cause=cause, remedy=remedy)
         elif self._store.mirror.get_view(ARCHIVE_REBUILD).get() is not None:
             yield Condition(
@@ -94,6 +105,15 @@ class RunStateRecovery:
                 "`runctl declare-lost` them",
             )
 
+    def skip_absent_agents(self, _: Connection, request: SkipAbsentAgents) -> AgentsSkipped:
+        if not self._awaited_servers:
+            return AgentsSkipped(was_waiting=False)
+        if set(request.servers) != self._awaited_servers:
+            names = " ".join(sorted(self._awaited_servers))
+            raise RefusedError(f"name exactly the servers that may have the latest configuration: {names}")
+        self._skipped_servers = set(request.servers)
+        return AgentsSkipped(was_waiting=True)
+
     def _observe_request(self, _key: str, _old: str | None, evidence: str | None) -> None:
         """A cell has found that the store is older. The reconcilers have acted on it, so a new term must recover it."""
         if evidence:
@@ -102,8 +122,8 @@ class RunStateRecovery:
     async def _collect_state(self) -> bool:
         """Return False until the spec is known. An older one would leave later storage nodes out of the logs."""
         generation = self._detector.state.marks.spec_generation
-        self._is_waiting_for_spec = not await self._specs.fetch_newest_spec(generation)
-        if self._is_waiting_for_spec:
+        self._awaited_servers = await self._specs.fetch_newest_spec(generation)
+        if self._awaited_servers - self._skipped_servers:
             return False
         await self._collect_run_state_caches()
         return self._detector.state.marks.spec_generation <= max(generation, self._specs.get_newest_spec().generation)
@@ -172,11 +192,12 @@ class RunStateRecovery:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
         # A cluster with anything to recover has had a spec, even if only storage's epochs are left to show it. No
         # lease is granted while the store has none.
-        seen_generation = max(1, self._detector.state.marks.spec_generation)
+        seen_generation = self._detector.state.marks.spec_generation
         stored = self._store.mirror.get_view(SPEC).get()
-        if (stored.generation if stored else 0) >= seen_generation:
+        if (stored.generation if stored else 0) >= max(1, seen_generation):
             return {}
-        if spec.generation < seen_generation:
+        if spec.generation < max(1, seen_generation):
+            # With any higher number, it would also replace the next generation, which a server that is down may have.
             spec = replace(spec, generation=seen_generation + 1)
         changes = ["recovered without its file; apply the file again"]
         record = ConfigRecord(

@@ -55,6 +55,7 @@ from runctl.node.context import NodeContext
 from runctl.protocol.capacity import GetMargins, MarginList
 from runctl.protocol.maintenance import CheckDeclareLost, DiskStatus, DiskStatusList, GetDisks
 from runctl.protocol.membership import GetMarks, MarksReport, Register
+from runctl.protocol.store_members import SkipAbsentAgents
 from runctl.transport.connection import Connection
 from runctl.transport.peers import PeerPool
 
@@ -105,6 +106,7 @@ class RunTerm(ActiveTerm):
         health.add_handlers(self.router)
         ServerQueries(store, membership, cells, self._list_drain_blockers).add_handlers(self.router)
         self.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
+        self.router.add(SkipAbsentAgents, self._recovery.skip_absent_agents)
         self.router.add(GetDisks, self._list_disks)
         self.router.add(GetMargins, self._list_margins)
         self._declarations = DeclarationReconciler(store, membership, cells)
