@@ -16,11 +16,13 @@ Version = tuple[int, int, int]
 PACKAGE_REQUIREMENT = "etcd >=3.4,<3.7,!=3.5.0,!=3.5.1,!=3.5.2"
 SUPPORTED_VERSIONS = "3.4, 3.5.3 or later, or 3.6"
 INSTALL_TIMEOUT_S = 600
+DEFRAGMENTATION_FAULT = "it can corrupt its data if a snapshot arrives during a defragmentation"
 # From etcd's changelog, for features that member supervisors use: the first fixed version of each affected series.
 FAULT_FIXES: dict[str, tuple[Version, ...]] = {
-    "it can corrupt its data if a snapshot arrives during a defragmentation": ((3, 4, 38), (3, 5, 23), (3, 6, 5)),
+    DEFRAGMENTATION_FAULT: ((3, 4, 38), (3, 5, 23), (3, 6, 5)),
     "it does not persist a learner's promotion": ((3, 5, 20),),
 }
+OFFLINE_TOOL_NAMES = ("etcdutl", "etcdctl")
 PRODUCTION_VERSIONS = "3.4.38, 3.5.23 or 3.6.5, or a later patch release"
 
 
@@ -36,6 +38,12 @@ def resolve_etcd_binary() -> Path:
     if not is_version_supported(version):
         raise EtcdBinaryError(f"{binary} is etcd {format_version(version)}; install {SUPPORTED_VERSIONS}")
     return binary
+
+
+def find_offline_tool(binary: Path) -> str | None:
+    """Return a program that has `defrag --data-dir`, preferably beside `binary`. 3.6 has it only in `etcdutl`."""
+    paths = (shutil.which(name, path=directory) for directory in (binary.parent, None) for name in OFFLINE_TOOL_NAMES)
+    return next(filter(None, paths), None)
 
 
 def read_etcd_version(binary: Path) -> Version:

@@ -2,6 +2,7 @@
 
 A member cannot tell whether its disk is older than the writes that it has acknowledged. So while the others have a
 quorum, every start discards the disk and the member ID, and joins as a learner. Without a quorum, `cold_start` decides.
+The exception is the restart after an offline defragmentation, during which the supervisor has held the disk.
 """
 
 import asyncio
@@ -88,7 +89,7 @@ class EtcdSupervisor:
         self._loop = asyncio.get_running_loop()
         self._peers = PeerPool(context.network)
         self._process = EtcdProcess(context, settings)
-        self._maintenance = Maintenance(store, self._server, settings)
+        self._maintenance = Maintenance(store, self._server, settings, self._process)
         self._report = MemberReport(server=self._server.name, state=MemberState.WAITING, nonce="")
         self._adopt_members(context.spec.generation, list_member_servers(context.spec))
         self._newest_spec = context.spec
@@ -113,6 +114,10 @@ class EtcdSupervisor:
                 # A port that is taken ends the supervisor before it changes the membership.
                 self._process.resolve_listen_urls()
                 try:
+                    if tool := self._maintenance.requested_offline_tool:
+                        self._maintenance.requested_offline_tool = None
+                        await self._defragment_and_restart(tool)
+                        continue
                     await self._store.monitor.changed.wait_until(lambda: self._store.monitor.route, POLL_INTERVAL_S)
                     if route := self._store.monitor.route:
                         await self._check_version(route.url)
@@ -254,6 +259,15 @@ class EtcdSupervisor:
             if declared_urls.isdisjoint(member.peer_urls) and not await is_member_working(self._store, member):
                 logger.info("removing the member at %s, which the configuration does not declare", member.peer_urls)
                 await change_membership(self._store, "remove", {"ID": int(member.id)})
+
+    async def _defragment_and_restart(self, tool: str) -> None:
+        """A rejoin would copy the leader's fragmented database. A verified disk is not older, so it may vote again."""
+        if self._report.is_verified:
+            self._report.reason = "defragmenting the database"
+            await self._process.defragment_data(tool)
+            self._inspect_disk()
+        if self._report.is_verified:
+            await self._run_etcd(MemberState.STARTING, self._get_declared_peer_urls())
 
     async def _join_as_learner(self) -> None:
         await self._read_declared_members()
@@ -400,7 +414,7 @@ class EtcdSupervisor:
         await asyncio.sleep(min(POLL_INTERVAL_S * self._failure_count**2, MAX_RESTART_DELAY_S))
 
     async def _supervise_member(self) -> None:
-        """Return when the data directory has been replaced, or the quorum belongs to another cluster."""
+        """Return if the data directory is replaced or due for defragmentation, or the quorum is another cluster's."""
         while not self._is_superseded():
             try:
                 if self._report.state is not MemberState.VOTER:
@@ -409,6 +423,8 @@ class EtcdSupervisor:
                     self._commit_index = status.raft_index
                     await self._read_declared_members()
                     await self._maintenance.run_once(len(self._report.member_servers))
+                    if self._maintenance.requested_offline_tool:
+                        return
                     if status.is_leader:
                         await self._remove_undeclared_members()
             except STORE_ERRORS as error:

@@ -4,9 +4,10 @@ import asyncio
 import logging
 
 from runctl.etcd.addresses import get_client_url
+from runctl.etcd.binary import DEFRAGMENTATION_FAULT, OFFLINE_TOOL_NAMES, list_known_faults
 from runctl.etcd.client import EtcdStore
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.process import EtcdSettings
+from runctl.etcd.process import EtcdProcess, EtcdSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.rpc import Response, StatusResponse
 from runctl.etcd.store import MAX_OPERATION_COUNT, Transaction, compute_prefix_end
@@ -26,13 +27,17 @@ def _has_space_alarm(status: StatusResponse) -> bool:
 
 
 class Maintenance:
-    def __init__(self, store: EtcdStore, server: ServerSpec, settings: EtcdSettings) -> None:
+    def __init__(self, store: EtcdStore, server: ServerSpec, settings: EtcdSettings, process: EtcdProcess) -> None:
         self._store = store
+        self._process = process
         self._server = server
         self._settings = settings
         self._receipt_scan_time = asyncio.get_running_loop().time()
         self._receipt_scan_revision = 0
         self._full_retry_time = 0.0
+        self._offline_retry_time = 0.0
+        # If set, the supervisor must stop etcd, defragment its database with this program, and reset it.
+        self.requested_offline_tool: str | None = None
 
     async def run_once(self, member_count: int) -> None:
         if any(map(_has_space_alarm, self._store.monitor.get_statuses().values())):
@@ -40,6 +45,8 @@ class Maintenance:
             # alarm is cleared. Its receipt must outlast that, so the retention period starts again.
             self._receipt_scan_time, self._receipt_scan_revision = asyncio.get_running_loop().time(), 0
         await self._defragment_database(member_count)
+        if self.requested_offline_tool:
+            return
         await self._clear_space_alarm()
         if self._store.get_leader_server() == self._server.name:
             await self._write_format_version()
@@ -62,13 +69,30 @@ class Maintenance:
             if (now := asyncio.get_running_loop().time()) < self._full_retry_time:
                 return
             self._full_retry_time = now + self._settings.history_retention_s
+        is_offline = DEFRAGMENTATION_FAULT in list_known_faults(self._process.version)
+        tool = self._find_offline_tool() if is_offline else None
+        if is_offline and tool is None:
+            return
         if len(self._store.list_voting_servers()) > compute_quorum(member_count):
             await self._store.transfer_leadership([name])
         elif len(statuses) < member_count and statuses[name].db_size < self._settings.quota_bytes / 2:
             return
         logger.info("defragmenting: %d of %d bytes are in use", statuses[name].db_size_in_use, statuses[name].db_size)
-        url = get_client_url(self._server)
-        await self._store.rpc.call(url, "Maintenance/Defragment", {}, Response, DEFRAGMENT_TIMEOUT_S)
+        if tool:
+            self.requested_offline_tool = tool
+            self._offline_retry_time = asyncio.get_running_loop().time() + self._settings.history_retention_s
+        else:
+            url = get_client_url(self._server)
+            await self._store.rpc.call(url, "Maintenance/Defragment", {}, Response, DEFRAGMENT_TIMEOUT_S)
+
+    def _find_offline_tool(self) -> str | None:
+        """Return None until the next compaction after an attempt, so that a failing tool causes no restart loop."""
+        if (now := asyncio.get_running_loop().time()) < self._offline_retry_time:
+            return None
+        if (tool := self._process.find_offline_tool()) is None:
+            self._offline_retry_time = now + self._settings.history_retention_s
+            logger.warning("this etcd cannot safely defragment itself; put %s on PATH", " or ".join(OFFLINE_TOOL_NAMES))
+        return tool
 
     async def _clear_space_alarm(self) -> None:
         """Once a member has exceeded its quota, etcd refuses writes until that member's alarm is cleared."""

@@ -1,6 +1,7 @@
 """The etcd process of one member, and its data directory."""
 
 import asyncio
+import logging
 import os
 import platform
 import shutil
@@ -12,7 +13,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from runctl.etcd.addresses import get_client_address, get_client_url, get_peer_address, get_peer_url
-from runctl.etcd.binary import read_etcd_version, resolve_etcd_binary
+from runctl.etcd.binary import find_offline_tool, read_etcd_version, resolve_etcd_binary
 from runctl.etcd.store import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 from runctl.etcd.wal import WAL_DIRECTORY, read_cluster_id
 from runctl.model.identifiers import Address, format_url
@@ -20,6 +21,8 @@ from runctl.node.context import NodeContext
 from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
 from runctl.node.files import sync_directory
 from runctl.node.process_tree import exit_with_parent
+
+logger = logging.getLogger(__name__)
 
 PID_FILE = "etcd.pid"
 DATA_DIRECTORY = "data"
@@ -72,6 +75,24 @@ class EtcdProcess:
             shutil.rmtree(self.data_directory)
         sync_directory(self._context.directory)
 
+    def find_offline_tool(self) -> str | None:
+        return find_offline_tool(self._binary)
+
+    async def defragment_data(self, tool: str) -> None:
+        """etcd must not be running. The tool replaces the database atomically, so it may be killed at any time."""
+        process = await asyncio.create_subprocess_exec(
+            *(tool, "defrag", f"--data-dir={self.data_directory}"),
+            env=_build_environment(),
+            stdin=asyncio.subprocess.DEVNULL,
+            preexec_fn=partial(exit_with_parent, os.getpid()),
+        )
+        try:
+            if await process.wait():
+                logger.warning("`%s defrag` exited with status=%s", tool, process.returncode)
+        finally:
+            with suppress(ProcessLookupError):
+                process.kill()
+
     def measure_sync_latency(self) -> float:
         """Return seconds, or 0 if the disk refuses the write, in which case etcd exits by itself."""
         with suppress(OSError), (self._context.directory / PROBE_FILE).open("wb", buffering=0) as file:
@@ -96,18 +117,10 @@ class EtcdProcess:
             "initial-cluster-state": "new" if bootstrap_token else "existing",
             "initial-cluster-token": bootstrap_token or "unused",
         }
-        # etcd would take ETCD_* variables as flags, and send its peer traffic through HTTPS_PROXY.
-        environment = {"GOMAXPROCS": str(min(4, len(os.sched_getaffinity(0))))}
-        # Before version 1.16, Go would leave freed memory resident.
-        environment["GODEBUG"] = "madvdontneed=1"
-        # Most of the heap is Raft entries, which are cheap to scan. The default of 100 would double it.
-        environment["GOGC"] = "25"
-        if platform.machine() == "aarch64":
-            environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
         process = await asyncio.create_subprocess_exec(
             self._binary,
             *(f"--{name}={value}" for name, value in flags.items()),
-            env=environment,
+            env=_build_environment(),
             stdin=asyncio.subprocess.DEVNULL,
             preexec_fn=partial(exit_with_parent, os.getpid()),
         )
@@ -161,6 +174,18 @@ class EtcdProcess:
             "logger": "zap",
             "log-level": "error",
         }
+
+
+def _build_environment() -> dict[str, str]:
+    # etcd would take ETCD_* variables as flags, and send its peer traffic through HTTPS_PROXY.
+    environment = {"GOMAXPROCS": str(min(4, len(os.sched_getaffinity(0))))}
+    # Before version 1.16, Go would leave freed memory resident.
+    environment["GODEBUG"] = "madvdontneed=1"
+    # Most of the heap is Raft entries, which are cheap to scan. The default of 100 would double it.
+    environment["GOGC"] = "25"
+    if platform.machine() == "aarch64":
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+    return environment
 
 
 def _resolve_listen_url(address: Address) -> str:
