@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+import re
 
 from runctl.etcd.addresses import get_client_url
 from runctl.etcd.binary import DEFRAGMENTATION_FAULT, OFFLINE_TOOL_NAMES, list_known_faults
 from runctl.etcd.client import EtcdStore
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
+from runctl.etcd.members import list_members
 from runctl.etcd.process import EtcdProcess, EtcdSettings
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.rpc import Response, StatusResponse
@@ -20,6 +22,7 @@ DEFRAGMENT_TIMEOUT_S = 120.0
 FULL_FRACTION = 0.9
 DEACTIVATE_ACTION = 2
 NOSPACE_ALARM = 1
+_SPACE_ALARM_PATTERN = re.compile(r"memberID:(\d+)\s+alarm:NOSPACE")
 
 
 def _has_space_alarm(status: StatusResponse) -> bool:
@@ -99,8 +102,12 @@ class Maintenance:
         status = self._store.monitor.get_statuses().get(self._server.name)
         if status is None or self._is_full(status):
             return
-        if any("NOSPACE" in error and status.header.member_id in error for error in status.errors):
-            request = {"action": DEACTIVATE_ACTION, "memberID": int(status.header.member_id), "alarm": NOSPACE_ALARM}
+        if not (alarm_ids := set(_SPACE_ALARM_PATTERN.findall(" ".join(status.errors)))):
+            return
+        # An alarm outlives its member's ID, which every rejoin replaces. A new ID that is still full raises a new one.
+        other_ids = {member.id for member in await list_members(self._store)} - {status.header.member_id}
+        for member_id in sorted(alarm_ids - other_ids):
+            request = {"action": DEACTIVATE_ACTION, "memberID": int(member_id), "alarm": NOSPACE_ALARM}
             await self._store.call("Maintenance/Alarm", request, Response)
 
     async def _write_format_version(self) -> None:

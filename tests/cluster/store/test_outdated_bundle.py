@@ -44,3 +44,26 @@ def test_wiped_first_member_founds_no_second_store(start_cluster, is_cut_off):
         cluster.restore("server/r1-s3")
     assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
     wait_for_voters(cluster)
+
+
+def test_wiped_member_joins_the_servers_that_have_replaced_its_peers(start_cluster):
+    cluster = start_cluster(overrides={"processes": []})
+    note = cluster.client.add_note("before the replacement")
+    for names in (["r1-s3", "r2-s3", "r4-s3"], ["r1-s3", "r3-s2", "r4-s3"]):
+        text = format_document(set_members(cluster.read_config(), names))
+        repeat_until_accepted(lambda text=text: cluster.client.apply_config(text))
+        wait_until(
+            lambda names=names: (
+                sorted(member.server for member in cluster.client.list_store_members() if member.state == "voter")
+                == names
+            ),
+            60,
+        )
+    directory = cluster.get_node_directory("etcd-r1-s3") / DATA_DIRECTORY
+    cluster_id = read_cluster_id(directory)
+
+    # The bundles of these three servers make them the whole store.
+    cluster.inject_fault("wipe-disk", "server/r1-s3", "server/r2-s3", "server/r3-s3")
+    assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
+    wait_for_voters(cluster)
+    assert repeat_until_accepted(cluster.client.list_notes) == [note]

@@ -7,17 +7,27 @@ import secrets
 import socket
 from contextlib import closing
 
+import psutil
 import pytest
 
 from runctl.etcd.addresses import get_client_address, get_supervisor_address
+from runctl.etcd.binary import DEFRAGMENTATION_FAULT, list_known_faults, read_etcd_version, resolve_etcd_binary
 from runctl.etcd.daemon import ELECTION_STALL_TIMEOUT_S
 from runctl.etcd.format import FORMAT
 from runctl.etcd.keys import SPEC
+from runctl.etcd.maintenance import NOSPACE_ALARM
 from runctl.etcd.members import REPORT_TIMEOUT_S, change_membership, list_members
 from runctl.etcd.requests import RECEIPT_PREFIX
-from runctl.etcd.rpc import StatusResponse
+from runctl.etcd.rpc import Response, StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
-from runctl.etcd.wal import ENTRY_RECORD_PREFIX, FRAME_HEADER, _iterate_records, read_cluster_id, read_log_position
+from runctl.etcd.wal import (
+    ENTRY_RECORD_PREFIX,
+    FRAME_HEADER,
+    _iterate_records,
+    read_cluster_id,
+    read_log_position,
+    read_member_id,
+)
 from runctl.node.credentials import RotationPhase, rotate_credentials
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.processes import PackedSpec
@@ -296,6 +306,30 @@ def test_database_size_levels_off_and_receipts_expire(start_etcd):
         await put_value(store, "/key", b"after the expiry")
 
 
+def test_etcd_with_the_defragmentation_fault_is_stopped_for_it_and_keeps_its_member_id(start_etcd):
+    etcd = start_etcd(history_retention_s=1, min_unused_bytes=2**20)
+    pids = {server: etcd.get_etcd_process(server).pid for server in etcd.servers}
+    member_ids = [read_member_id(etcd.get_data_directory(server)) for server in etcd.servers]
+
+    @run_with_store(etcd)
+    async def fragment_database(store):
+        for value in (*(secrets.token_bytes(2**18) for _ in range(32)), b"last"):
+            await put_value(store, "/key", value)
+
+        async def have_all_shrunk():
+            # Only a write updates the size in use.
+            await put_value(store, "/other", b"")
+            return sum(status.db_size < 2**21 for status in store.monitor.get_statuses().values()) == 3
+
+        await poll_until(have_all_shrunk)
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == b"last"
+
+    has_fault = DEFRAGMENTATION_FAULT in list_known_faults(read_etcd_version(resolve_etcd_binary()))
+    assert [psutil.pid_exists(pid) for pid in pids.values()] == 3 * [not has_fault]
+    assert [read_member_id(etcd.get_data_directory(server)) for server in etcd.servers] == member_ids
+
+
 def test_store_accepts_writes_again_after_history_has_filled_its_quota(start_etcd):
     quota_bytes = 2 * 2**20
     etcd = start_etcd(history_retention_s=3, min_unused_bytes=2**20, quota_bytes=quota_bytes)
@@ -309,6 +343,42 @@ def test_store_accepts_writes_again_after_history_has_filled_its_quota(start_etc
         await poll_until(write_and_detect_alarm)
         await put_value(store, "/key", bytes(quota_bytes // 3))
         assert await read_value(store, "/key") == bytes(quota_bytes // 3)
+
+
+def test_space_alarm_of_a_member_that_has_rejoined_under_a_new_id_is_cleared(start_etcd):
+    etcd = start_etcd()
+    request = {"action": 1, "memberID": int(read_member_id(etcd.get_data_directory("s1"))), "alarm": NOSPACE_ALARM}
+    etcd.kill_members("s1")
+
+    @run_with_store(etcd)
+    async def rejoin_with_alarm(store):
+        # This is the alarm that s1 raises when it exceeds its quota.
+        await store.call("Maintenance/Alarm", request, Response, WAIT_TIMEOUT_S)
+        etcd.start_members("s1")
+        await etcd.wait_for_voters()
+        await put_value(store, "/key", b"after the alarm")
+
+
+@pytest.mark.parametrize("wiped_count", [3, 4, 5])
+def test_five_members_keep_the_store_unless_every_disk_is_wiped(start_etcd, wiped_count):
+    etcd = start_etcd(5)
+
+    @run_with_store(etcd)
+    async def write_everywhere(store):
+        revision = await put_value(store, "/key", b"kept")
+        await poll_until(
+            lambda: sum(item.header.revision >= revision for item in store.monitor.get_statuses().values()) == 5
+        )
+
+    etcd.kill_members(*etcd.servers)
+    for server in etcd.servers[:wiped_count]:
+        etcd.wipe_disk(server)
+    etcd.start_members(*etcd.servers)
+
+    @run_with_store(etcd)
+    async def check_value(store):
+        await etcd.wait_for_voters()
+        assert await read_value(store, "/key") == (None if wiped_count == 5 else b"kept")
 
 
 def test_log_position_matches_the_status_of_etcd(start_etcd):
