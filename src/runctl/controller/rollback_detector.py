@@ -1,7 +1,9 @@
 """What a controller remembers of the store, so that it can recognize and repair one that has gone back in time."""
 
 import asyncio
+import gzip
 import logging
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -24,7 +26,10 @@ from runctl.runs.tables import CONTROL
 
 logger = logging.getLogger(__name__)
 
-STATE_FILE = "witness.json"
+# gzip adds a checksum, without which a damaged digit could raise a mark, or change a run or a loss.
+STATE_FILE = "witness.json.gz"
+# Releases up to 0.3.0 wrote this file.
+UNCHECKED_STATE_FILE = "witness.json"
 # This keeps the encoding of the file to a few milliseconds.
 MAX_LOSS_COUNT = 10_000
 SAVE_INTERVAL_S = 0.2
@@ -104,7 +109,7 @@ class RollbackDetector:
             await self._changed.wait()
             version = self.state.control.schedule_version
             try:
-                await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(self.state))
+                await asyncio.to_thread(_write_state_file, path, msgspec.json.encode(self.state))
             except OSError as error:
                 logger.warning("cannot write %s: %s", path, error)
             self._saved_version = version
@@ -122,10 +127,20 @@ class RollbackDetector:
         self.add_marks([HighWaterMarks(spec_generation=spec.generation if spec else 0)])
 
 
+def _write_state_file(path: Path, content: bytes) -> None:
+    # Transitions wait for this, so nothing is compressed.
+    write_file_atomically(path, gzip.compress(content, compresslevel=0))
+    path.with_name(UNCHECKED_STATE_FILE).unlink(missing_ok=True)
+
+
 def load_observed_state(path: Path) -> ObservedState:
+    """Read `path`, or else the file of an earlier release beside it."""
     try:
-        state = decode_versioned(path.read_bytes(), ObservedState, FORMAT_VERSION, path)
-    except (OSError, ValueError) as error:
+        if not path.exists():
+            path = path.with_name(UNCHECKED_STATE_FILE)
+        content = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+        state = decode_versioned(content, ObservedState, FORMAT_VERSION, path)
+    except (OSError, EOFError, zlib.error, ValueError) as error:
         logger.info("starting without a record of the store: %s", error)
         return ObservedState()
     losses = {key: loss for key, loss in state.losses.items() if not is_obsolete_key(key)}

@@ -1,20 +1,24 @@
 """Later releases must read these samples, which `small` clusters wrote."""
 
+import asyncio
 import importlib
 import json
 import pkgutil
+import shutil
 from pathlib import Path
 
 import msgspec
 import pytest
 
-from runctl.controller.rollback_detector import load_observed_state
+from runctl.controller.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import SLOTS, Table
 from runctl.etcd.migration import OLD_SLOTS
 from runctl.model.formats import UnsupportedFormatError
+from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.tables import RUNS
+from tests.support.storage_node import run_in_loop
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples"
 
@@ -46,8 +50,9 @@ def test_every_key_of_versions_1_and_2_is_readable():
     assert records[SLOTS.build_key(0)].owner
 
 
-def test_witness_file_of_version_1_is_readable():
-    state = load_observed_state(SAMPLE_DIRECTORY / "witness_v1.json")
+@pytest.mark.parametrize("name", ["witness_v1.json", "witness_v3.json.gz"])
+def test_witness_sample_is_readable(name):
+    state = load_observed_state(SAMPLE_DIRECTORY / name)
     assert (state.marks.run_number, list(state.runs), list(state.dumps)) == (1, [1], [1])
 
 
@@ -55,3 +60,19 @@ def test_newer_witness_file_is_refused(tmp_path):
     (tmp_path / "witness").write_bytes(msgspec.json.encode({"format_version": FORMAT_VERSION + 1, "marks": []}))
     with pytest.raises(UnsupportedFormatError, match="upgrade runctl"):
         load_observed_state(tmp_path / "witness")
+
+
+@run_in_loop
+async def test_witness_file_replaces_that_of_an_earlier_release_and_is_ignored_if_damaged(tmp_path):
+    path, old_path = tmp_path / STATE_FILE, tmp_path / "witness.json"
+    shutil.copy(SAMPLE_DIRECTORY / "witness_v1.json", old_path)
+    detector = RollbackDetector(None, load_observed_state(path))
+    saving = asyncio.create_task(detector.save_changes(path))
+    detector.add_marks([HighWaterMarks(run_number=1234567)])
+    await detector._saved.wait_until(lambda: not old_path.exists() or b"1234567" in old_path.read_bytes(), 10)
+    saving.cancel()
+    state = load_observed_state(path)
+    assert (state.marks.run_number, list(state.runs)) == (1234567, [1])
+
+    path.write_bytes(path.read_bytes().replace(b"1234567", b"9234567"))
+    assert load_observed_state(path) == ObservedState()
