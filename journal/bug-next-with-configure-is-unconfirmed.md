@@ -8,9 +8,10 @@
 the run later.
 
 **Fix:** The command delivers the schedule of that run to the writers, and waits for their confirmation like `run
-start`.
+start`. With `--no-wait` it at first still returned the stopping run as a success. It now gives the configure 5 s, and then has
+an unknown outcome, which a repeat resolves.
 
-**Test:** `test_next_with_a_configure_succeeds_only_when_the_writers_confirm_the_run` in
+**Test:** The two tests `test_next_with_a_configure_*` in
 `tests/unit/api/test_repeated_transitions.py`.
 
-**Cost:** One round trip to the agents; its time was not measured.
+**Cost:** One round trip to the agents; its time was not measured. `--no-wait` exits with 3 if the configure is slow, or a dump defers it.

@@ -93,7 +93,7 @@ class HttpClient:
             except httpx.TransportError as error:
                 call["failures"].append(type(error).__name__)
             else:
-                if response.status_code < 500:
+                if response.status_code < 500 or response.status_code == 502:
                     call.update(end_time=time.monotonic(), status=response.status_code)
                     call["response"] = decode_body(response.content) if response.is_success else response.json()
                     self._recorder.calls.append(call)

@@ -33,7 +33,9 @@ def apply_call(state, call):
     is_allowed = phase in source_phases and call["body"].get("run_number", number) == number
     if call["status"] != 200:
         is_justified = not is_allowed or (opens_run and "degraded" in response["message"])
-        return state if call["status"] == 409 and is_justified else None
+        # A start that has configured the partition and then lost a race has status 502.
+        is_refusal = call["status"] == 409 or (action == "start" and call["status"] == 502)
+        return state if is_refusal and is_justified else None
     new_number, new_phase = get_run_state(response)
     is_valid = is_allowed and new_number == number + opens_run and new_phase in target_phases
     return (new_number, new_phase) if is_valid else None

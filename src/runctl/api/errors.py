@@ -3,7 +3,8 @@
 The response body is {"error": kind, "message": cause and remedy}.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, ClassVar
 
 from runctl.model.names import describe_unknown_name
@@ -57,11 +58,28 @@ class OutcomeUnknownError(ApiError):
     kind, status_code, exit_code = "outcome_unknown", 504, 3
 
 
+class CommandFailedError(ApiError):
+    """The command has ended without its full effect, and may have changed something. A repeat changes nothing more."""
+
+    kind, status_code, exit_code = "failed", 502, 4
+
+
 class InternalError(ApiError):
     kind, status_code, exit_code = "internal", 500, 1
 
 
 ERRORS_BY_KIND = {error_type.kind: error_type for error_type in ApiError.__subclasses__()}
+
+
+@contextmanager
+def translate_late_refusals(applied_part: str) -> Iterator[None]:
+    """For the steps that follow a change, whose errors must not say that nothing has changed."""
+    try:
+        yield
+    except (OutcomeUnknownError, CommandFailedError):
+        raise
+    except ApiError as error:
+        raise OutcomeUnknownError(f"{applied_part}, but a later request failed: {error}") from error
 
 
 def describe_validation_errors(errors: Sequence[Mapping[str, Any]]) -> str:

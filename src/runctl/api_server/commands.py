@@ -21,6 +21,7 @@ from runctl.api.errors import (
     ERRORS_BY_KIND,
     ApiError,
     BadInputError,
+    CommandFailedError,
     CommandRefusedError,
     OutcomeUnknownError,
     UnavailableError,
@@ -49,10 +50,6 @@ SLOW_COMMAND_TIMEOUT_S = 30.0
 _ABANDONED_RECORD = CommandRecord(fingerprint="abandoned", response="")
 # The names of all files of a large release could otherwise exceed the limit of a transaction.
 _MAX_UNCOMPRESSED_LENGTH = 2**16
-
-
-class CommandFailedError(CommandRefusedError):
-    """A committed command has ended without its effect. `complete_command` stores this as its result."""
 
 
 @dataclass(frozen=True)
@@ -160,6 +157,18 @@ async def complete_command(
 
 async def abandon_command(context: ApiContext, principal: Principal, request_id: str) -> bool:
     """Make every later attempt with `request_id` fail. Return False if the request has a result already."""
+    if await _abandon_transaction(context, principal, request_id):
+        return True
+    await _abandon_transaction(context, principal, derive_second_request_id(request_id))
+    return False
+
+
+def derive_second_request_id(request_id: str) -> str:
+    """Return the ID for a command's second call of `commit_command`, which `abandon_command` prevents too."""
+    return f"second/{_digest_request_id(request_id)}"
+
+
+async def _abandon_transaction(context: ApiContext, principal: Principal, request_id: str) -> bool:
     key_part = _digest_request_id(request_id)
     compares = await context.get_service(TokenRegistry).confirm_principal(principal)
     puts = _build_result_puts(key_part, "abandoned", _ABANDONED_RECORD)

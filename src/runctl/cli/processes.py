@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from runctl.api.errors import BadInputError, UnavailableError
+from runctl.api.errors import BadInputError, CommandFailedError, UnavailableError, translate_late_refusals
 from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, ProcessOutput, RollingRestartInfo
 from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table, remove_color_codes
@@ -104,11 +104,11 @@ def _follow_restart(restart: RollingRestartInfo, wait: bool) -> None:
         if (text := _describe_restart(restart)) != printed_text:
             print_notice(printed_text := text)
         time.sleep(POLL_INTERVAL_S)
-        with contextlib.suppress(UnavailableError):
+        with translate_late_refusals("the command has begun"), contextlib.suppress(UnavailableError):
             restart = client.get_rolling_restart()
     print_result(restart, _describe_restart(restart))
     if restart.state in ("cancelled", "failed"):
-        raise typer.Exit(1)
+        raise typer.Exit(CommandFailedError.exit_code)
 
 
 def show_restart() -> None:

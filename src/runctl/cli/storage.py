@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from runctl.api.errors import CommandRefusedError, UnavailableError
+from runctl.api.errors import CommandFailedError, UnavailableError, translate_late_refusals
 from runctl.api.schemas.storage import CapacityInfo, DiskInfo, DrainInfo
 from runctl.cli.options import RequestIdOption, create_client
 from runctl.cli.output import Column, print_notice, print_result, print_table
@@ -86,7 +86,7 @@ def drain_server(
     description = ""
     while wait and not drain.can_reboot:
         if drain.state == "in_service":
-            raise CommandRefusedError(f"the drain of server {server} was cancelled; `runctl get events` says by whom")
+            raise CommandFailedError(f"the drain of server {server} was cancelled; `runctl get events` says by whom")
         if description != _describe_drain(drain):
             description = _describe_drain(drain)
             print_notice(description)
@@ -97,10 +97,11 @@ def drain_server(
 
 def _poll_drain(client: "Client", previous: DrainInfo) -> DrainInfo:
     """The drain is recorded and goes on, so an outage of the control plane is only one more reason to wait."""
-    try:
-        return client.get_drain(previous.server)
-    except UnavailableError as error:
-        return previous.model_copy(update={"blockers": [str(error)]})
+    with translate_late_refusals(f"the drain of server {previous.server} is recorded"):
+        try:
+            return client.get_drain(previous.server)
+        except UnavailableError as error:
+            return previous.model_copy(update={"blockers": [str(error)]})
 
 
 def _describe_warnings(drain: DrainInfo) -> str:

@@ -22,6 +22,7 @@ from runctl.api.errors import (
     ERRORS_BY_KIND,
     ApiError,
     BadInputError,
+    CommandFailedError,
     CommandRefusedError,
     InternalError,
     NotFoundError,
@@ -183,7 +184,7 @@ class ClientBase:
                     api_error = decode_error(response)
                     if may_have_applied and isinstance(api_error, inconclusive_errors):
                         raise OutcomeUnknownError(f"an attempt got no result, and its retry was refused: {api_error}")
-                    if response.is_client_error:
+                    if response.is_client_error or isinstance(api_error, CommandFailedError):
                         raise api_error
                     failures[endpoint] = str(api_error)
                     is_unknown = not isinstance(api_error, UnavailableError)

@@ -1,9 +1,10 @@
 """Client methods for the etcd members and for backups."""
 
 from collections.abc import Iterator, Sequence
+from contextlib import nullcontext
 from pathlib import Path
 
-from runctl.api.errors import BadInputError
+from runctl.api.errors import BadInputError, translate_late_refusals
 from runctl.api.schemas.store import (
     MAX_RESTORED_BYTES,
     MAX_RESTORED_KEY_COUNT,
@@ -62,7 +63,9 @@ class StoreMethods(ClientBase):
                     values=page,
                     dry_run=is_dry_run,
                 )
-                key_count += self.post("/store/restore", RestoreResult, body, is_idempotent=True).restored_key_count
+                applied_part = "the restore is partly applied and safe to repeat"
+                with translate_late_refusals(applied_part) if key_count and not is_dry_run else nullcontext():
+                    key_count += self.post("/store/restore", RestoreResult, body, is_idempotent=True).restored_key_count
             return RestoreResult(restored_key_count=key_count)
 
         # The first pass has every page validated before any is written.

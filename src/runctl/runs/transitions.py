@@ -35,7 +35,6 @@ SettingsT = TypeVar("SettingsT", bound=RunSettings)
 MAX_UNSETTLED_RUN_COUNT = 100
 MAX_QUEUE_LENGTH = 50
 MAX_PAUSE_COUNT = 200
-NOT_CONFIGURED = "not_configured"
 # How long the end of a run or dump waits for its slots. It then closes with pending ticks.
 SAVE_TIMEOUT_S = 5.0
 # Added to the processes' own timeouts, so that their report normally arrives first.
@@ -113,6 +112,31 @@ def scrap_partition(change: ControlChange, name: str) -> None:
         change.add_event("partition_scrapped", f"scrapped partition {name}")
 
 
+def configure_for_start(
+    change: ControlChange, name: str, settings: RunSettings | None, conditions: Sequence[Condition]
+) -> bool:
+    """Return whether `start_run` with these arguments must wait for a configure, and begin that if necessary."""
+    _check_no_run(change, name, "start a run")
+    _check_new_run_allowed(change, name, conditions)
+    settings = settings or next(iter(change.control.get_partition(name).queue), None)
+    if settings is None or not _describe_missing_configure(change, name, settings):
+        return False
+    configure_partition(change, name, settings.run_type, settings.parameter_overrides)
+    return True
+
+
+def _describe_missing_configure(change: ControlChange, name: str, settings: RunSettings) -> str:
+    partition = change.control.get_partition(name)
+    if partition.state is not PartitionState.CONFIGURED:
+        cause = partition.configure_failure or f"its state is {partition.state}; repeat the command"
+        return f"partition {name} is not configured: {cause}"
+    configuration = find_configuration(change.spec, settings.run_type, settings.parameter_overrides)
+    if partition.target.configuration != configuration:
+        cause = f"partition {name} is not configured for run type {settings.run_type} with these parameters"
+        return f"{cause}; repeat the command"
+    return ""
+
+
 def start_run(
     change: ControlChange, name: str, settings: RunSettings | None, conditions: Sequence[Condition]
 ) -> RunNumber:
@@ -122,16 +146,11 @@ def start_run(
     settings = settings or _pop_queue(change, name)
     if settings is None:
         raise RefusedError(f"the queue of partition {name} is empty; add a run with `runctl queue add`")
-    partition = change.control.get_partition(name)
-    if partition.state is not PartitionState.CONFIGURED:
-        cause = partition.configure_failure or f"its state is {partition.state}; repeat the command"
-        raise RefusedError(f"cannot start a run: partition {name} is not configured: {cause}", NOT_CONFIGURED)
-    if partition.target.configuration != find_configuration(
-        change.spec, settings.run_type, settings.parameter_overrides
-    ):
-        cause = f"partition {name} is not configured for run type {settings.run_type} with these parameters"
-        raise RefusedError(f"cannot start a run: {cause}; repeat the command", NOT_CONFIGURED)
-    return _open_run(change, name, settings, change.take_tick(), partition.target.configuration)
+    if cause := _describe_missing_configure(change, name, settings):
+        raise RefusedError(f"cannot start a run: {cause}")
+    return _open_run(
+        change, name, settings, change.take_tick(), change.control.get_partition(name).target.configuration
+    )
 
 
 def stop_run(change: ControlChange, name: str, expected_number: int | None) -> RunNumber:

@@ -19,7 +19,7 @@ def test_each_server_is_drained_rebooted_once_and_undrained(start_cluster, tmp_p
     client = cluster.client
     start_capturing(cluster)
     assert "unknown rack" in run_cli(cluster, "reboot", "--rack", "r44", expected_code=2).stderr
-    result = run_cli_json(cluster, "reboot", "--rack", "r4", expected_code=1)
+    result = run_cli_json(cluster, "reboot", "--rack", "r4", expected_code=4)
     assert result["state"] == "failed" and "exited with code 4: permission denied" in result["failure"]
     assert list_drain_states(cluster) == {"in_service"}
 

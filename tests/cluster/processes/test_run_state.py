@@ -124,8 +124,12 @@ def test_a_required_process_that_fails_to_configure_prevents_the_run(cluster, pr
     declare_processes(cluster, process | {"required": True, "transition_timeout_s": 1}, build_follower("peer", order=1))
     wait_for_replica(cluster, name, lambda replica: replica.pid)
     expected_run_count = len(cluster.client.list_runs())
-    assert f"process {name}: {expected_cause}" in run_cli(cluster, "configure", expected_code=1).stderr
-    assert name in run_cli(cluster, "run", "start", expected_code=1).stderr
+    assert f"process {name}: {expected_cause}" in run_cli(cluster, "configure", expected_code=4).stderr
+    configure_events = cluster.client.list_events(kind="partition_configuring")
+    start = run_cli(cluster, "run", "start", expected_code=None)
+    # A process that has exited may make the partition degraded, and the start is then refused before it configures.
+    has_configured = cluster.client.list_events(kind="partition_configuring") != configure_events
+    assert name in start.stderr and start.returncode == (4 if has_configured else 1)
     assert len(cluster.client.list_runs()) == expected_run_count
     assert cluster.client.list_partitions()[0].state == "initial"
     wait_for_replica(cluster, "peer-0", lambda replica: replica.run_state == "initial")

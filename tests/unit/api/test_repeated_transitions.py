@@ -2,7 +2,7 @@
 
 import pytest
 
-from runctl.api.errors import CommandRefusedError, OutcomeUnknownError
+from runctl.api.errors import CommandFailedError, OutcomeUnknownError
 from runctl.config import load_config
 from runctl.model.ticks import to_ticks
 from runctl.runs import transitions
@@ -43,17 +43,18 @@ def stop_for_pulser_run(api):
     configure_partition(api, "physics")
     api.client.start_run(wait=False)
     api.client.enqueue_run(run_type="pulser", duration_s=600)
-    assert api.client.next_run(request_id="next", wait=False).state == "stopping"
+    with pytest.raises(OutcomeUnknownError, match="no run has followed it yet"):
+        api.create_client(failover_timeout_s=0).next_run(request_id="next", wait=False)
     finish_transition(api, lambda change: transitions.close_run(change, 1, has_pending_ticks=False, is_settled=True))
 
 
 def test_repeated_configure_returns_its_own_result(api, client):
     configure_partition(api, "pulser", ["process dqm-0: no pulser"], "failing")
-    with pytest.raises(CommandRefusedError, match="no pulser"):
+    with pytest.raises(CommandFailedError, match="no pulser"):
         client.configure_partition(run_type="pulser", request_id="failing")
     configure_partition(api, "physics", request_id="working")
     result = client.configure_partition(run_type="physics", request_id="working")
-    with pytest.raises(CommandRefusedError, match="no pulser"):
+    with pytest.raises(CommandFailedError, match="no pulser"):
         client.configure_partition(run_type="pulser", request_id="failing")
     configure_partition(api, "pulser", ["process dqm-0: no pulser"])
     assert client.configure_partition(run_type="physics", request_id="working") == result
@@ -71,7 +72,7 @@ def test_repeated_next_does_not_return_the_run_of_another_command(api, client):
     client.clear_queue(queue_digest="q1")
     client.start_run(wait=False)
     finish_transition(api)
-    with pytest.raises(OutcomeUnknownError, match="has started run 2 instead"):
+    with pytest.raises(CommandFailedError, match="has started run 2 instead"):
         api.create_client(failover_timeout_s=0).next_run(request_id="next")
 
 
@@ -81,9 +82,11 @@ def test_next_with_a_configure_succeeds_only_when_the_writers_confirm_the_run(ap
     finish_transition(api, transitions.finish_configuring, "main", [])
     finish_transition(api, transitions.apply_due_transitions, "main", list)
     api.held_slots.remove(3)
-    with pytest.raises(OutcomeUnknownError, match="no writer of slots 3 "):
-        api.create_client(failover_timeout_s=0).next_run(request_id="next")
+    for wait in (True, False):
+        with pytest.raises(OutcomeUnknownError, match="no writer of slots 3 "):
+            api.create_client(failover_timeout_s=0).next_run(request_id="next", wait=wait)
     api.held_slots.append(3)
+    assert client.next_run(request_id="next", wait=False).number == 2
     assert client.next_run(request_id="next").number == 2
 
 
@@ -99,11 +102,6 @@ def test_repeated_deferred_pause_returns_its_first_result(api, client):
     assert client.pause_run(request_id="pause").state == "paused"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="`run next --no-wait` that needs a configure succeeds before any writer has confirmed the new run",
-)
 def test_next_with_a_configure_needs_the_writers_even_without_waiting(api, client):
     configure_partition(api, "physics")
     client.start_run(wait=False)

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from runctl.api.errors import CommandRefusedError, TooLargeError
+from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, TooLargeError
 from runctl.etcd.keys import SLOTS
 from runctl.etcd.store import Entry, Transaction
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState, RunState
@@ -86,3 +86,14 @@ def test_registry_of_10_000_runs_is_listed_and_gap_queries_are_bounded(api):
     assert len(api.client.list_gaps(slots=[0], start_tick=0)) == 10_002
     with pytest.raises(TooLargeError, match="narrow the query"):
         api.client.list_gaps(slots=range(100), start_tick=0)
+
+
+def test_resume_does_not_ask_a_controller(api):
+    store_configured_partition(api)
+    api.client.start_run(wait=False)
+    api.client.pause_run(wait=False)
+    api.stop_controller()
+    # That also ends the scripted agent, so no writer confirms the window.
+    with pytest.raises(OutcomeUnknownError, match="the command is recorded"):
+        api.create_client(failover_timeout_s=0).resume_run(wait=False)
+    assert api.client.list_partitions()[0].state == "running"

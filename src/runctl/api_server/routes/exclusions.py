@@ -41,7 +41,7 @@ async def exclude_slots(context: Context, principal: Operator, request: ExcludeR
 
 @router.post("/slots/include")
 async def include_slots(context: Context, principal: Operator, request: IncludeRequest) -> ExclusionList:
-    """End the exclusion of slots. It needs a controller, which tells the writers."""
+    """End the exclusion of slots. It needs a controller, because an excluded slot may have no writer."""
 
     def apply_inclusion(change: ControlChange, slots: frozenset[SlotId]) -> None:
         exclusions.include_slots(change, slots, request.reason)

@@ -2,15 +2,22 @@
 
 import asyncio
 import contextlib
-import hashlib
 from collections.abc import Callable, Sequence
+from functools import partial
 from operator import attrgetter
 from typing import Any
 
 from fastapi import APIRouter
 from msgspec.structs import asdict, replace
 
-from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError
+from runctl.api.errors import (
+    ApiError,
+    BadInputError,
+    CommandFailedError,
+    OutcomeUnknownError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from runctl.api.schemas.base import ResponseModel
 from runctl.api.schemas.runs import (
     ConfigureRequest,
@@ -29,9 +36,10 @@ from runctl.api.schemas.runs import (
 from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import resolve_partition
 from runctl.api_server.auth import Operator, Viewer
-from runctl.api_server.commands import CommandFailedError, ResponseT, complete_command
+from runctl.api_server.commands import ResponseT, complete_command, derive_second_request_id
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import (
+    WINDOW_CONFIRMATION_TIMEOUT_S,
     StoredResult,
     commit_control_command,
     confirm_opened_windows,
@@ -52,7 +60,7 @@ from runctl.runs.opened_slots import list_opened_slots
 from runctl.runs.parameters import ParameterError, Parameters, check_overrides, parse_assignments
 from runctl.runs.run_types import build_run_settings, get_declared_parameters
 from runctl.runs.tables import CONTROL, RUNS
-from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.errors import TransportError
 
 router = APIRouter()
 
@@ -73,8 +81,13 @@ class _RunOutcome(ResponseModel):
     pending_settings: dict[str, Any] | None = None
 
 
-class _NotConfiguredError(UnavailableError):
-    """Unlike a refusal, this is not stored as the result of the request."""
+class _StartOutcome(ResponseModel):
+    """The first transaction of a start either opens `run`, or leaves `partition` configuring."""
+
+    run: RunInfo | None = None
+    partition: PartitionInfo | None = None
+    sequence: int
+    has_changed_partition: bool = False
 
 
 @router.get("/run-types")
@@ -89,7 +102,11 @@ async def configure_partition(
     context: Context, principal: Operator, request: ConfigureRequest, wait: bool = True
 ) -> PartitionInfo:
     """Make the partition's declared processes ready for a run. If a required one fails, the response names it."""
-    outcome = await _commit_configure(context, principal, request)
+
+    def apply_configure(change: ControlChange, name: str) -> None:
+        transitions.configure_partition(change, name, request.run_type, _resolve_overrides(change, request))
+
+    outcome = await _change_partition(context, principal, "configure", request, apply_configure)
     if not wait:
         return outcome.partition
     return await complete_command(context, request, PartitionInfo, lambda: _wait_for_configure(context, outcome))
@@ -158,42 +175,24 @@ async def start_run(context: Context, principal: Operator, request: StartRunRequ
         raise BadInputError(
             "a queued run has its own settings; omit --type, --raw, --duration, --parameter and --comment"
         )
-    may_configure = True
-    # The settings and the partition of the run that the last attempt tried to start.
-    attempted, resolved_name = RunSettings(), request.partition
 
     def apply_start(change: ControlChange, name: str, conditions: Sequence[Condition]) -> RunNumber:
-        nonlocal attempted, resolved_name
-        resolved_name = name
-        transitions.check_last_run(change, name, request.last_run_number)
-        transitions.check_queue_digest(change, name, request.queue_digest)
-        if request.from_queue and request.queue_digest is None:
-            transitions.check_first_queued_run(change, name)
-        settings = None if request.from_queue else _build_settings(change, request)
-        if settings and request.is_untimed:
-            settings = replace(settings, duration_s=None)
-        attempted = settings or next(iter(change.control.get_partition(name).queue), attempted)
-        try:
-            return transitions.start_run(change, name, settings, conditions)
-        except RefusedError as error:
-            if may_configure and error.code == transitions.NOT_CONFIGURED:
-                raise _NotConfiguredError(error.reason) from error
-            raise
+        return transitions.start_run(change, name, _resolve_start_settings(change, name, request), conditions)
 
-    try:
-        outcome = await _change_run(context, principal, "start", request, apply_start, needs_health=True)
-    except _NotConfiguredError:
-        configure_request = ConfigureRequest(
-            partition=resolved_name,
-            run_type=attempted.run_type,
-            parameters=attempted.parameter_overrides,
-            request_id="configure/" + hashlib.sha256(request.request_id.encode()).hexdigest(),
-        )
-        # If configuring fails, the second attempt stores the refusal with its cause.
-        with contextlib.suppress(CommandRefusedError, BadInputError, NotFoundError):
-            await _wait_for_partition(context, await _commit_configure(context, principal, configure_request))
-        may_configure = False
-        outcome = await _change_run(context, principal, "start", request, apply_start, needs_health=True)
+    def start_or_configure(change: ControlChange, name: str, conditions: Sequence[Condition]) -> _StartOutcome:
+        settings = _resolve_start_settings(change, name, request)
+        if not transitions.configure_for_start(change, name, settings, conditions):
+            return _StartOutcome(**dict(_build_run_outcome(change, name, apply_start(change, name, conditions))))
+        outcome = _build_partition_outcome(change, name)
+        return _StartOutcome(**dict(outcome), has_changed_partition=not change.is_empty)
+
+    first = await _commit_partition_command(
+        context, principal, "start", request, _StartOutcome, start_or_configure, needs_health=True
+    )
+    if first.run:
+        outcome = _RunOutcome(run=first.run, sequence=first.sequence)
+    else:
+        outcome = await _start_after_configure(context, principal, request, first, apply_start)
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
 
 
@@ -210,10 +209,9 @@ async def start_next_run(
         return transitions.start_next_run(change, name, request.run_number, conditions)
 
     outcome = await _change_run(context, principal, "next", request, apply_next, needs_health=True)
-    if wait and outcome.run.state is RunState.STOPPING:
-        return await complete_command(
-            context, request, RunResult, lambda: _wait_for_pending_start(context, outcome), attrgetter("is_finished")
-        )
+    if outcome.run.state is RunState.STOPPING:
+        complete = partial(_wait_for_pending_start, context, outcome, wait)
+        return await complete_command(context, request, RunResult, complete, attrgetter("is_finished"))
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
 
 
@@ -231,8 +229,40 @@ async def pause_run(context: Context, principal: Operator, request: RunRequest, 
 
 @router.post("/runs/resume")
 async def resume_run(context: Context, principal: Operator, request: RunRequest, wait: bool = True) -> RunResult:
-    """Resume the paused run, or cancel a deferred pause. It needs a controller, which tells the writers."""
-    return await _change_current_run(context, principal, request, transitions.resume_run, wait, needs_health=True)
+    """Resume the paused run, or cancel a deferred pause."""
+    return await _change_current_run(context, principal, request, transitions.resume_run, wait)
+
+
+def _resolve_start_settings(change: ControlChange, name: str, request: StartRunRequest) -> RunSettings | None:
+    """Check the preconditions of `request`. Return None for the first queued run."""
+    transitions.check_last_run(change, name, request.last_run_number)
+    transitions.check_queue_digest(change, name, request.queue_digest)
+    if request.from_queue:
+        if request.queue_digest is None:
+            transitions.check_first_queued_run(change, name)
+        return None
+    settings = _build_settings(change, request)
+    return replace(settings, duration_s=None) if request.is_untimed else settings
+
+
+async def _start_after_configure(
+    context: ApiContext, principal: Principal, request: StartRunRequest, first: _StartOutcome, start: RunTransition
+) -> _RunOutcome:
+    """The first transaction is committed, so no error may say that the command has changed nothing and never will."""
+    assert first.partition
+    name = first.partition.name
+    await _wait_for_partition(context, _PartitionOutcome(partition=first.partition, sequence=first.sequence))
+    second = request.model_copy(update={"request_id": derive_second_request_id(request.request_id), "partition": name})
+    try:
+        return await _change_run(context, principal, "start", second, start, needs_health=True)
+    except (UnavailableError, UnauthenticatedError) as error:
+        raise OutcomeUnknownError(f"the configure of partition {name} is recorded, but not the run: {error}") from error
+    except ApiError as error:
+        if error.status_code >= 500 or not first.has_changed_partition:
+            raise
+        raise CommandFailedError(
+            f"the command began to configure partition {name}, but started no run: {error}"
+        ) from error
 
 
 def _build_settings(change: ControlChange, request: StartRunRequest | QueueRunRequest) -> RunSettings:
@@ -258,7 +288,7 @@ def _describe_settings(settings: RunSettings) -> dict[str, Any]:
     return {name: getattr(settings, name) for name in RunSettings.__struct_fields__}
 
 
-async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> RunResult:
+async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome, wait: bool) -> RunResult:
     name = stop.run.partition
 
     def is_decided(control: ControlRecord) -> bool:
@@ -266,8 +296,10 @@ async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> Run
         has_next_run = partition.last_run_number > stop.run.number
         return has_next_run or not partition.is_start_pending or bool(partition.configure_failure)
 
-    if await _wait_for_run(context, stop):
-        await wait_for_transition(context, name, is_decided)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None if wait else WINDOW_CONFIRMATION_TIMEOUT_S):
+            if await _wait_for_run(context, stop):
+                await wait_for_transition(context, name, is_decided)
     control = get_mirrored_control(context)
     partition = control.get_partition(name)
     for number in range(stop.run.number + 1, control.last_run_number + 1):
@@ -275,7 +307,7 @@ async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> Run
         if run is None or run.partition != name:
             continue
         if stop.pending_settings not in (None, _describe_settings(run.settings)):
-            raise OutcomeUnknownError(
+            raise CommandFailedError(
                 f"it only ended run {stop.run.number}: another command withdrew the following run, and "
                 f"{run.settings.operator} has started run {number} instead"
             )
@@ -284,9 +316,9 @@ async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome) -> Run
         opened = StoredResult(opened_slots=format_slots(slots), schedule_version=control.schedule_version)
         await confirm_opened_windows(context.get_service(WindowDelivery), opened)
         start = _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
-        return RunResult(**dict(start.run), is_finished=await _wait_for_run(context, start))
+        return RunResult(**dict(start.run), is_finished=wait and await _wait_for_run(context, start))
     cause = partition.configure_failure or "see `runctl get partitions`"
-    raise OutcomeUnknownError(f"the end of run {stop.run.number} is recorded, but no run has followed it: {cause}")
+    raise OutcomeUnknownError(f"the end of run {stop.run.number} is recorded, but no run has followed it yet: {cause}")
 
 
 async def _commit_partition_command(
@@ -330,17 +362,24 @@ async def _change_partition(
 ) -> _PartitionOutcome:
     def apply_transition(change: ControlChange, name: str, _: Sequence[Condition]) -> _PartitionOutcome:
         transition(change, name)
-        info = build_partition_info(change.control, transitions.get_partition_spec(change.spec, name))
-        return _PartitionOutcome(partition=info, sequence=change.control.get_partition(name).sequence)
+        return _build_partition_outcome(change, name)
 
     return await _commit_partition_command(context, principal, kind, request, _PartitionOutcome, apply_transition)
 
 
-async def _commit_configure(context: ApiContext, principal: Principal, request: ConfigureRequest) -> _PartitionOutcome:
-    def apply_configure(change: ControlChange, name: str) -> None:
-        transitions.configure_partition(change, name, request.run_type, _resolve_overrides(change, request))
+def _build_partition_outcome(change: ControlChange, name: str) -> _PartitionOutcome:
+    info = build_partition_info(change.control, transitions.get_partition_spec(change.spec, name))
+    return _PartitionOutcome(partition=info, sequence=change.control.get_partition(name).sequence)
 
-    return await _change_partition(context, principal, "configure", request, apply_configure)
+
+def _build_run_outcome(change: ControlChange, name: str, number: RunNumber) -> _RunOutcome:
+    partition = change.control.get_partition(name)
+    pending_run = next(iter(partition.queue), None) if partition.is_start_pending else None
+    return _RunOutcome(
+        run=build_run_info(change.spec, change.control.runs[number]),
+        sequence=partition.sequence,
+        pending_settings=_describe_settings(pending_run) if pending_run else None,
+    )
 
 
 async def _wait_for_partition(context: ApiContext, outcome: _PartitionOutcome) -> None:
@@ -385,14 +424,7 @@ async def _change_run(
     needs_health: bool = False,
 ) -> _RunOutcome:
     def apply_transition(change: ControlChange, name: str, conditions: Sequence[Condition]) -> _RunOutcome:
-        number = transition(change, name, conditions)
-        partition = change.control.get_partition(name)
-        pending_run = next(iter(partition.queue), None) if partition.is_start_pending else None
-        return _RunOutcome(
-            run=build_run_info(context.spec, change.control.runs[number]),
-            sequence=partition.sequence,
-            pending_settings=_describe_settings(pending_run) if pending_run else None,
-        )
+        return _build_run_outcome(change, name, transition(change, name, conditions))
 
     return await _commit_partition_command(
         context, principal, kind, request, _RunOutcome, apply_transition, needs_health
@@ -405,7 +437,6 @@ async def _change_current_run(
     request: RunRequest,
     transition: Callable[[ControlChange, str, int | None], RunNumber],
     wait: bool,
-    needs_health: bool = False,
     has_warnings: bool = False,
 ) -> RunResult:
     """Return the run as the command left it, or its final record after a finished stop."""
@@ -415,7 +446,6 @@ async def _change_current_run(
         transition.__name__,
         request,
         lambda change, name, _: transition(change, name, request.run_number),
-        needs_health,
     )
 
     async def wait_for_result() -> RunResult:

@@ -10,7 +10,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
-from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, UnavailableError
+from runctl.api.errors import CommandFailedError, CommandRefusedError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.dumps import AlertRequest, AlertResult
 from runctl.api.schemas.runs import PartitionInfo, PartitionRequest, RunInfo, RunRequest
@@ -139,7 +139,8 @@ class RacingClients:
             except UnavailableError:
                 # The server claims that nothing changed, and leaving the attempt out holds it to that.
                 continue
-            except CommandRefusedError as error:
+            # A start that fails has only configured the partition, which the model does not track.
+            except (CommandRefusedError, CommandFailedError) as error:
                 is_not_ready = any(message in str(error) for message in _NOT_READY_MESSAGES)
                 attempt = replace(attempt, result=Result.NOT_READY if is_not_ready else Result.REFUSED)
             except OutcomeUnknownError:

@@ -122,7 +122,6 @@ export const buildTransitionCommand = ({ name, run_number: runNumber }, transiti
   path: `/runs/${transition}?wait=${transition === "resume" || !status.value.open_dumps.length}`,
   body: { partition: name, run_number: runNumber },
   isDestructive: transition !== "resume",
-  needsController: transition === "resume",
 });
 
 export function buildNextCommand({ name, queue, queue_digest: queueDigest }, run) {

@@ -156,7 +156,7 @@ class ApiClient {
     for (const endpoint of this.#listEndpoints()) {
       const reply = await endpoint.sendRequest(path, this.token, options);
       replies.push(reply);
-      if (!reply || reply.status >= 500) continue;
+      if (!reply || (reply.status >= 500 && reply.body.error !== "failed")) continue;
       if (reply.status !== 200) {
         const rejection = this.#buildRejection(reply);
         // A server that refuses the token does not look up the request ID.
