@@ -5,12 +5,13 @@ the checkpoint of the slot's assigned replica has it. Any of these positions is 
 """
 
 from collections.abc import Container, Iterable, Mapping, Sequence
+from datetime import datetime
 
 from msgspec import Struct
 
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, floor_to_grid, to_ticks
 
 # For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
 UnreadRanges = dict[SlotId, list[TickRange]]
@@ -20,6 +21,14 @@ EMPTY_STATE = "{}"
 MIN_LAG_LIMIT_S = 3.0
 # A position that is further ahead of the cluster clock comes from a clock that has since stepped back.
 MAX_POSITION_LEAD_TICKS = to_ticks(1.0)
+
+
+class FirstStart(Struct, frozen=True):
+    """When the first replica of a process began to follow."""
+
+    # The position that every slot had then.
+    tick: Tick
+    wall_time: datetime
 
 
 class Checkpoint(Struct, frozen=True):
@@ -38,6 +47,8 @@ class Checkpoint(Struct, frozen=True):
     version_digest: str = ""
     # For each slot, the highest epoch of a fragment that has been processed.
     slot_epochs: dict[SlotId, int] = {}
+    # None in a checkpoint of release 0.3.0 or earlier.
+    first_start: FirstStart | None = None
 
 
 class FollowerStatus(Struct, frozen=True):
@@ -69,6 +80,22 @@ def has_future_position(checkpoint: Checkpoint, present_tick: Tick, ignored_slot
         for slot, ranges in checkpoint.unread.items()
         if ranges and slot not in ignored_slots
     )
+
+
+def correct_first_positions(
+    unread: UnreadRanges, first_start: FirstStart, spec: ClusterSpec, present_tick: Tick, wall_time: datetime
+) -> UnreadRanges:
+    """Return `unread` as if the clock had been right at `first_start`, if that lies in the future of `present_tick`.
+
+    Only a slot that is still at its first position moves back. It has delivered no record, so none can repeat. A slot
+    that has advanced has saved data in the future, and its log takes no earlier tick.
+    """
+    if first_start.tick <= present_tick + MAX_POSITION_LEAD_TICKS:
+        return unread
+    elapsed_s = max(0.0, (wall_time - first_start.wall_time).total_seconds())
+    start_tick = floor_to_grid(present_tick - to_ticks(elapsed_s + spec.ring_depth_s), spec.grid_ticks)
+    first_position = [(first_start.tick, MAX_TICK)]
+    return {slot: [(start_tick, MAX_TICK)] if ranges == first_position else ranges for slot, ranges in unread.items()}
 
 
 def merge_slot_epochs(slots: Iterable[SlotId], sources: Sequence[Mapping[SlotId, int]]) -> dict[SlotId, int]:

@@ -55,6 +55,8 @@ class SlotFollower:
         self._request = CheckpointRequest(slots=slots, stream=stream, live=live)
         # The checkpoint request in progress.
         self._save: Future[CheckpointInfo] | None = None
+        # The position in the latest checkpoint request.
+        self._reported_unread: UnreadRanges = {}
         # Where a follower that started without its checkpoint began. It is None once the checkpoint has been read.
         self._provisional_start: UnreadRanges | None = None
         first_save = self._start_save(self._request)
@@ -87,7 +89,8 @@ class SlotFollower:
             encoded_state = encode_state(self.state)
             if self._save is None and (elapsed_s := time.monotonic() - save_time) >= interval_s:
                 interval_s = RECOVERY_CHECKPOINT_INTERVAL_S if elapsed_s > MIN_STALL_S else CHECKPOINT_INTERVAL_S
-                update = {"unread": dict(self._unread), "epochs": dict(self._epochs), "state": encoded_state}
+                self._reported_unread = dict(self._unread)
+                update = {"unread": self._reported_unread, "epochs": dict(self._epochs), "state": encoded_state}
                 request = self._request.model_copy(update=update)
                 self._save, save_time = self._start_save(request), time.monotonic()
             has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES
@@ -138,7 +141,11 @@ class SlotFollower:
         self._epochs = merge_slot_epochs(checkpoint.unread, [self._epochs, checkpoint.epochs])
         start, self._provisional_start = self._provisional_start, None
         if start is None:
-            self._unread = {slot: self._unread.get(slot, ranges) for slot, ranges in checkpoint.unread.items()}
+            # A slot that has not advanced since the request takes the reply's position, which may be a corrected one.
+            advanced = {
+                slot: ranges for slot, ranges in self._unread.items() if ranges != self._reported_unread.get(slot)
+            }
+            self._unread = {slot: advanced.get(slot, ranges) for slot, ranges in checkpoint.unread.items()}
         elif checkpoint.state == EMPTY_STATE:
             # The stored state reflects no record, so the present one stays, and what it reflects is not read again.
             processed = {slot: subtract_ranges(ranges, self._unread[slot]) for slot, ranges in start.items()}

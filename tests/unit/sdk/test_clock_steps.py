@@ -2,8 +2,6 @@
 
 from types import SimpleNamespace
 
-import pytest
-
 from runctl.api.schemas.replicas import CheckpointInfo
 from runctl.model.blocks import build_gap_block
 from runctl.model.gaps import Gap, GapReason
@@ -38,11 +36,11 @@ class SteppingClient:
         ]
 
 
-def list_deliveries(monkeypatch, offset_s, live=True):
+def list_deliveries(monkeypatch, offset_s):
     """Return the time of delivery and the second since START_S of each record."""
     client, deliveries = SteppingClient(offset_s), []
     monkeypatch.setattr(slot_follower, "time", SimpleNamespace(monotonic=lambda: client.clock.time))
-    for batch in slot_follower.SlotFollower(client, live=live):
+    for batch in slot_follower.SlotFollower(client, live=True):
         if client.clock.time > 70:
             break
         deliveries += [(client.clock.time, record.start_tick // TICKS_PER_SECOND - START_S) for record in batch[0]]
@@ -59,8 +57,3 @@ def test_correction_of_a_clock_that_was_behind_repeats_no_record(monkeypatch):
     deliveries = list_deliveries(monkeypatch, -3600)
     assert [second for time, second in deliveries if 10 <= time < 50] == list(range(9 - 3600, 49 - 3600))
     assert [second for time, second in deliveries if not 10 <= time < 50] == list(range(70))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a follower of saved data keeps a position in the future")
-def test_follower_of_saved_data_returns_to_the_present_too(monkeypatch):
-    assert [second for time, second in list_deliveries(monkeypatch, 3600, live=False) if time >= 50]

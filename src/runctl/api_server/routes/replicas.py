@@ -19,8 +19,10 @@ from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, T
 from runctl.model.followers import (
     EMPTY_STATE,
     Checkpoint,
+    FirstStart,
     UnreadRanges,
     assign_slots,
+    correct_first_positions,
     merge_slot_epochs,
     redistribute_slots,
 )
@@ -49,6 +51,10 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         state = request.state or (old.state if old else EMPTY_STATE)
         is_starting = request.state is None and not request.unread
         unread = (old.unread if old else {}) | request.unread
+        first_start = old.first_start if old else None
+        if first_start and not request.live and (present_tick := context.clock.get_confirmed_tick()):
+            wall_time = context.node_context.read_wall_clock()
+            unread = correct_first_positions(unread, first_start, context.spec, present_tick, wall_time)
         new = Checkpoint(
             stream=Stream(request.stream),
             unread=unread,
@@ -58,6 +64,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             epoch=replica.epoch,
             version_digest=compute_version_digest(replica.process),
             heartbeat_tick=MIN_TICK if is_starting else context.clock.get_present_tick() or MIN_TICK,
+            first_start=first_start,
         )
         if old and old.unread.keys() == new.unread.keys() == share:
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
@@ -168,8 +175,14 @@ async def _plan_handover(
         for index, checkpoint in (old | {replica.index: reported}).items()
     }
     all_epochs = [checkpoint.slot_epochs for checkpoint in new.values()]
+    if old:
+        first_start = next(filter(None, (checkpoint.first_start for checkpoint in old.values())), None)
+    else:
+        first_start = FirstStart(initial_tick, context.node_context.read_wall_clock())
     new[replica.index] = replace(
-        new[replica.index], slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs)
+        new[replica.index],
+        slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs),
+        first_start=first_start,
     )
     puts: dict[str, bytes] = {}
     # A checkpoint that does not fit keeps its slots until a later handover. Removed replicas store none, so go first.
