@@ -6,7 +6,7 @@ from collections import Counter, OrderedDict, defaultdict
 
 import pytest
 
-from runctl.api.schemas.replicas import CheckpointInfo
+from runctl.api.schemas.replicas import CheckpointInfo, SlotShare
 from runctl.model.blocks import SavedFragment, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
@@ -33,7 +33,7 @@ class FakeClient:
         return self.checkpoint.model_copy(deep=True)
 
     def get_slot_share(self, _slots):
-        return CheckpointInfo(unread={SLOT: [(PRESENT_TICK, MAX_TICK)]}, state="{}")
+        return SlotShare(unread={SLOT: [(PRESENT_TICK, MAX_TICK)]}, state="{}", present_tick=None, grid_ticks=1)
 
     def read_unread_ranges(self, request):
         time.sleep(0)
