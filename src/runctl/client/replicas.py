@@ -1,6 +1,7 @@
 """Client methods for replicas of declared processes."""
 
 import time
+import uuid
 
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest, ReplicaAlarmRequest, SlotShare
 from runctl.client.base import DEFAULT_TIMEOUT_S, ClientBase, quote_segment
@@ -8,6 +9,8 @@ from runctl.model.blocks import Block, decode_blocks
 
 # A server with a slow CPU or a lossy link still answers probes. After so slow a batch, the next server gets a turn.
 _SLOW_LIVE_BATCH_S = 0.5
+# All clients and forks of a program write one alarm, so the monotonic clock numbers their requests.
+_ALARM_SENDER_ID = uuid.uuid4().hex
 
 
 class ReplicaMethods(ClientBase):
@@ -33,5 +36,11 @@ class ReplicaMethods(ClientBase):
 
     def set_replica_alarm(self, cause: str, remedy: str = "", *, is_feed_silent: bool = False) -> None:
         """Raise the alarm `process_alarm/PROCESS` for the calling replica. An empty `cause` clears it."""
-        request = ReplicaAlarmRequest(cause=cause, remedy=remedy, is_feed_silent=is_feed_silent)
+        request = ReplicaAlarmRequest(
+            cause=cause,
+            remedy=remedy,
+            is_feed_silent=is_feed_silent,
+            sender_id=_ALARM_SENDER_ID,
+            sequence_number=time.monotonic_ns() // 1000,
+        )
         self.post("/replica/alarm", type(None), request, is_idempotent=True)

@@ -67,3 +67,6 @@ class ReplicaAlarmRequest(RequestModel):
     remedy: UserText = ""
     # Whether the replica listens to an alert feed, and would now miss a notice.
     is_feed_silent: bool = False
+    # A request has no effect after one with the same `sender_id` and a higher `sequence_number`.
+    sender_id: UserText = ""
+    sequence_number: int = Field(default=0, ge=0, le=2**53)

@@ -106,9 +106,17 @@ async def set_replica_alarm(context: Context, principal: AnyRole, request: Repli
     async def build_transaction(replica: ReplicaRecord) -> Transaction:
         key = REPLICA_ALARMS.build_key(replica.process.name, replica.index)
         old, revision = await context.read_record(REPLICA_ALARMS, replica.process.name, replica.index)
-        if not request.cause:
-            return Transaction({key: revision}, {}, [key] if old else [])
-        new = ReplicaAlarm(replica.epoch, request.cause, request.remedy, request.is_feed_silent)
+        new = ReplicaAlarm(
+            epoch=replica.epoch,
+            cause=request.cause,
+            remedy=request.remedy,
+            is_feed_silent=request.is_feed_silent and bool(request.cause),
+            sender_id=request.sender_id,
+            sequence_number=request.sequence_number,
+        )
+        is_same_sender = old and (old.epoch, old.sender_id) == (new.epoch, new.sender_id)
+        if old and is_same_sender and old.sequence_number > new.sequence_number:
+            new = old
         return Transaction({key: revision}, {} if new == old else {key: REPLICA_ALARMS.encode(new)})
 
     await _commit_as_replica(context, principal, build_transaction)

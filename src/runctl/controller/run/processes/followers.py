@@ -216,7 +216,7 @@ class FollowerMonitor:
         alarms_by_process = defaultdict(list)
         for key, alarm in sorted(self._mirror.get_view(REPLICA_ALARMS).values.items()):
             replica = self._mirror.get_view(REPLICAS).get(format_replica_name(*parse_replica_key(REPLICA_ALARMS, key)))
-            if replica and replica.epoch == alarm.epoch:
+            if alarm.cause and replica and replica.epoch == alarm.epoch:
                 alarms_by_process[replica.process.name].append((replica.name, alarm))
         for process, alarms in alarms_by_process.items():
             names, first = [name for name, _ in alarms], alarms[0][1]
