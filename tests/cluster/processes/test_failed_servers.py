@@ -92,3 +92,15 @@ def test_replica_leaves_a_server_that_cannot_write_its_directory(start_cluster):
     wait_for_replicas(cluster, state="backoff")
     declare_processes(cluster, process | {"placement": {"rack": "r4"}})
     assert wait_for_replicas(cluster)["blocked-0"].server != "r4-s3"
+
+
+def test_drain_moves_a_replica_while_another_one_keeps_failing(cluster):
+    script = '[ "$RUNCTL_REPLICA_INDEX" = 0 ] && exec sleep 1000; exit 7'
+    declare_processes(cluster, build_shell_process("half", script, replicas=2, ready_timeout_s=3))
+    wait_for_replica(cluster, "half-1", lambda replica: replica.state == "backoff" and replica.restart_count > 5)
+    server = wait_for_replica(cluster, "half-0", lambda replica: replica.state == "running").server
+    cluster.client.drain_server(server)
+    try:
+        wait_for_replica(cluster, "half-0", lambda replica: replica.state == "running" and replica.server != server)
+    finally:
+        cluster.client.undrain_server(server)

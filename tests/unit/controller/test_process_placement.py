@@ -142,3 +142,22 @@ def test_one_replica_moves_if_all_share_a_server(servers, rack, expected_moves):
 def test_spreading_is_deferred(options):
     plan = plan_spreading(["a1", "a1"], **options)
     assert (list_moves(plan), plan.is_converged) == ([], False)
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "is_required", "broken_replicas", "expected_indexes"),
+    [(3, True, (), []), (3, True, {"worker-1"}, [0]), (2, False, {"worker-1"}, [0]), (2, True, {"worker-1"}, [])],
+)
+def test_drain_passes_a_broken_replica_unless_no_required_one_would_work(
+    replica_count, is_required, broken_replicas, expected_indexes
+):
+    process = replace(WORKER, replicas=replica_count, required=is_required)
+    replicas = place_replicas(process)
+    plan = compute_plan(
+        [process],
+        replicas,
+        draining_servers={replicas["worker-0"].server},
+        broken_replicas=broken_replicas,
+        is_available=lambda name: name != "worker-1",
+    )
+    assert [index for index, _ in list_moves(plan)] == expected_indexes

@@ -42,6 +42,8 @@ class ProcessSnapshot:
     good_versions: Mapping[str, ProcessSpec] = field(default_factory=dict)
     # The processes that have replicas of a version that is not known to work.
     unproven_processes: Container[str] = ()
+    # The replicas that have not worked for longer than their `ready_timeout_s`.
+    broken_replicas: Container[str] = ()
     # Whether the named replica works, so that a rollout may take down another one.
     is_available: Callable[[str], bool]
 
@@ -292,13 +294,23 @@ def _select_step(
     stop_budget = step_size - len(unavailable)
     # A replica of the good version that has just moved or exited is about to work, so it counts toward the step too.
     upgrade_budget = step_size - sum(replica.process != good_version for replica in unavailable.values())
+    # A broken replica may never work again, so a drain does not wait for it, unless a required process would have none
+    # left that works. The move keeps the replica's version.
+    broken_count = sum(replica.name in snapshot.broken_replicas for replica in unavailable.values())
+    drain_budget = min(stop_budget + broken_count, len(placed) - len(unavailable) - process.required)
     for replica in placed:
         if replica.index not in outdated_indexes:
             continue
-        if replica.index not in unavailable and (stop_budget := stop_budget - 1) < 0:
-            continue
+        is_draining = replica.server in snapshot.draining_servers
+        if replica.index not in unavailable:
+            if stop_budget <= 0 and not (is_draining and drain_budget > 0):
+                continue
+            stop_budget, drain_budget = stop_budget - 1, drain_budget - 1
+            if stop_budget < 0:
+                yield replica.index, replica.process
+                continue
         is_upgrade = replica.process == good_version != template
         if not is_upgrade or (upgrade_budget := upgrade_budget - 1) >= 0:
             yield replica.index, template
-        elif replica.server in snapshot.draining_servers:
+        elif is_draining:
             yield replica.index, replica.process

@@ -65,6 +65,8 @@ class ReplicaReconciler:
         self._arrival_time = self._clock.time
         # For each replica placed in this term and not yet proven: its PID, and since when it has worked.
         self._unproven: dict[str, tuple[int | None, float]] = {}
+        # By the name and epoch of each replica that does not work: since when that is so.
+        self._failure_times: dict[tuple[str, int], float] = {}
         # By server name.
         self._launch_failure_times: dict[str, float] = {}
         self.planned_generation = 0
@@ -106,6 +108,7 @@ class ReplicaReconciler:
     async def _place_replicas(self) -> bool:
         """Return whether the next decision can depend on time alone."""
         self._track_unproven_replicas()
+        self._track_failure_times()
         if (assessment := await self._rollouts.update_records()) is None:
             return True
         snapshot = self._build_snapshot(assessment)
@@ -180,11 +183,26 @@ class ReplicaReconciler:
             fallback_versions=assessment.fallback_versions,
             good_versions=assessment.good_versions,
             unproven_processes=assessment.unproven_processes,
+            broken_replicas=self._list_broken_replicas(),
             is_available=lambda name: name not in unproven and self._is_working(name),
         )
 
     def _is_working(self, name: str) -> bool:
         return self._agents.get_replica_status(name).state is ProcessState.RUNNING
+
+    def _track_failure_times(self) -> None:
+        keys = ((name, replica.epoch) for name, replica in self._agents.replicas.items() if not self._is_working(name))
+        # No scans run while all is as declared, so an earlier observation says nothing about the time since.
+        previous_times = self._failure_times if self._store.directives.draining_servers else {}
+        self._failure_times = {key: previous_times.get(key, self._clock.time) for key in keys}
+
+    def _list_broken_replicas(self) -> set[str]:
+        timeouts_s = {process.name: process.ready_timeout_s for process in self._membership.spec.processes}
+        return {
+            name
+            for (name, _), failure_time in self._failure_times.items()
+            if self._clock.time - failure_time > timeouts_s.get(name.rpartition("-")[0], 0)
+        }
 
     def _track_unproven_replicas(self) -> None:
         for name, (pid, ready_time) in list(self._unproven.items()):
@@ -235,4 +253,7 @@ class ReplicaReconciler:
             if process.required:
                 yield describe_pinned_replicas(pinned_names)
         if names:
-            yield f"it runs the declared processes {format_names(sorted(names))}"
+            processes = {replica.process.name for replica in replicas}
+            failed = {name for name, _ in self._failure_times if name.rpartition("-")[0] in processes} - names
+            cause = f", which wait for {format_names(sorted(failed))} to work" if failed else ""
+            yield f"it runs the declared processes {format_names(sorted(names))}{cause}"
