@@ -101,7 +101,9 @@ def _launch_process(settings: AgentSettings, launch: Launch, listener: socket.so
 
     replica = launch.identity.replica
     if replica and not is_preloaded_command(replica.process.command):
-        run_under_reaper(replica.name, listener, agent.socket, monitor_process)
+        run_under_reaper(
+            replica.name, settings.get_working_directory(replica.name), listener, agent.socket, monitor_process
+        )
     else:
         monitor_process(lambda: None)
 

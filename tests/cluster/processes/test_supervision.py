@@ -85,6 +85,17 @@ def test_descendants_of_a_killed_monitor_end_before_the_restart(cluster):
     assert restarted.last_error == "its monitor was killed"
 
 
+def test_descendants_end_before_the_restart_if_the_reaper_is_killed_too(cluster):
+    declare_processes(cluster)
+    wait_until(lambda: not list_replicas(cluster))
+    replica, orphan_pid = start_escaping_process(cluster)
+    monitor = psutil.Process(replica.pid).parent()
+    monitor.parent().kill()
+    monitor.kill()
+    wait_for_replica(cluster, "tree-0", lambda restarted: restarted.pid not in (None, replica.pid))
+    assert not is_process_alive(orphan_pid)
+
+
 def test_the_sigterm_of_the_cleanup_unit_ends_a_tree_without_an_agent(cluster):
     replica, orphan_pid = start_escaping_process(cluster)
     [agent_pid] = [process.pid for process in cluster.list_processes() if process.name == f"agent-{replica.server}"]
