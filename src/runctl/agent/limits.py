@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psutil
 
+from runctl.agent.cpu_counter import CpuCounter
 from runctl.model.spec import LimitsSpec
 
 SAMPLE_INTERVAL_S = 0.1
@@ -21,7 +22,7 @@ def read_memory_bytes(pid: int, file_name: str, field_pattern: bytes) -> int:
 
 
 class LimitSampler:
-    """Call `enforce_limits` at `sample_time`."""
+    """Create it before the descendants, and call `enforce_limits` at `sample_time`."""
 
     def __init__(self, limits: LimitsSpec, now: float) -> None:
         self._limits = limits
@@ -30,6 +31,10 @@ class LimitSampler:
         # The CPU time of each descendant at its latest sample, without its children, and the sum for those that ended.
         self._own_cpu_s: dict[psutil.Process, float] = {}
         self._ended_cpu_s = 0.0
+        self._counter: CpuCounter | None = None
+        if limits.cpus:
+            with contextlib.suppress(OSError):
+                self._counter = CpuCounter()
         self._is_throttled = False
         # The CPU time that the tree has used, and that it may have used by now.
         self._used_cpu_s = self._allowed_cpu_s = 0.0
@@ -67,7 +72,11 @@ class LimitSampler:
         self._is_throttled = is_throttled
 
     def _measure_cpu_time(self) -> float:
-        """Return the higher of two lower bounds. The kernel's totals omit each child whose parent ignores SIGCHLD."""
+        """Return the highest of three lower bounds.
+
+        The totals in /proc omit each child whose parent ignores SIGCHLD, and the samples omit the end of each child.
+        The counter omits only setuid programs, but a kernel can refuse it.
+        """
         total_s = os.times().children_user + os.times().children_system
         for process in self._processes:
             with contextlib.suppress(psutil.Error):
@@ -77,7 +86,8 @@ class LimitSampler:
         for process in self._own_cpu_s.keys() - self._processes:
             if not process.is_running():
                 self._ended_cpu_s += self._own_cpu_s.pop(process)
-        return max(total_s, self._ended_cpu_s + sum(self._own_cpu_s.values()))
+        counted_s = self._counter.read_cpu_time() if self._counter else 0.0
+        return max(total_s, self._ended_cpu_s + sum(self._own_cpu_s.values()), counted_s)
 
     def _measure_memory(self, divides_shared_pages: bool) -> int:
         """Mapped files are reclaimable and do not count. Dividing the pages that forks share walks the page tables."""

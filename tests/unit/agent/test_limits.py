@@ -5,46 +5,56 @@ import sys
 
 import pytest
 
-# Each worker uses 0.1 s of CPU time between two samples, which allow 0.06 s. All end before the second full scan.
-PROGRAM = """
+# Each line of input starts a worker that uses 0.1 s of CPU time, or ends the last one.
+SERVER_PROGRAM = """
 import contextlib, os, signal, sys, time
+
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+while sys.stdin.readline():
+    if (pid := os.fork()) == 0:
+        while time.process_time() < 0.1:
+            pass
+        print(flush=True)
+        signal.pause()
+    sys.stdin.readline()
+    os.kill(pid, signal.SIGKILL)
+    with contextlib.suppress(ChildProcessError):
+        os.waitpid(pid, 0)
+    print(flush=True)
+"""
+# One worker runs between two samples, which allow 0.06 s. All end before the second full scan.
+MONITOR_PROGRAM = """
+import subprocess, sys
 import psutil
+from runctl.agent import cpu_counter
 from runctl.agent.limits import LimitSampler
 from runctl.model.spec import LimitsSpec
 
 psutil.Process.send_signal = lambda process, signal_number: print(signal_number.name)
-signal.signal(signal.SIGCHLD, signal.SIG_IGN)
-if (idle_pid := os.fork()) == 0:
-    signal.pause()
+if sys.argv[1] == "sampled":
+    cpu_counter._SYS_PERF_EVENT_OPEN.clear()
 sampler = LimitSampler(LimitsSpec(cpus=0.6), 0)
-sampler.enforce_limits(0.1)
-reader, writer = os.pipe()
-for index in range(2, 10):
-    if (pid := os.fork()) == 0:
-        while time.process_time() < 0.1:
-            pass
-        os.write(writer, b"x")
-        signal.pause()
-    os.read(reader, 1)
-    if sys.argv[1] == "sampled":
-        sampler.enforce_limits(index / 10)
-    os.kill(pid, signal.SIGKILL)
-    with contextlib.suppress(ChildProcessError):
-        os.waitpid(pid, 0)
-    if sys.argv[1] == "brief":
-        sampler.enforce_limits(index / 10)
-os.kill(idle_pid, signal.SIGKILL)
+with subprocess.Popen([sys.executable, "-Sc", sys.argv[2]], 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+    sampler.enforce_limits(0.1)
+    for index in range(2, 10):
+        for worker_kind in ("sampled", "brief"):
+            server.stdin.write(b"\\n")
+            server.stdout.readline()
+            if sys.argv[1] == worker_kind:
+                sampler.enforce_limits(index / 10)
 """
 
 
-MISSED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="limits.cpus misses children that nobody waits for, and that end within 0.1 s",
-)
+def is_counter_refused():
+    program = "from runctl.agent.cpu_counter import CpuCounter; CpuCounter()"
+    return "PermissionError" in subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stderr
 
 
-@pytest.mark.parametrize("worker_kind", ["sampled", pytest.param("brief", marks=MISSED)])
+@pytest.mark.parametrize("worker_kind", ["sampled", "brief"])
 def test_children_that_nobody_waits_for_count_toward_the_cpu_limit(worker_kind):
-    result = subprocess.run([sys.executable, "-c", PROGRAM, worker_kind], capture_output=True, text=True, check=True)
+    """Sampled workers count without a perf event too."""
+    if worker_kind == "brief" and is_counter_refused():
+        pytest.skip("the kernel refuses perf events")
+    command = [sys.executable, "-c", MONITOR_PROGRAM, worker_kind, SERVER_PROGRAM]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
     assert result.stdout.split()[-1:] == ["SIGSTOP"]
