@@ -9,8 +9,14 @@
 **Fix.** A cut-off node cannot learn of the fence, so the decision now ignores ticks of epochs whose leases have been dropped. All that those saved is in the log already.
 
 Filtering by the stored epoch alone would lose data: a node acknowledges a tick that it holds without writing it again, so a valid writer's saved tick can carry a dropped epoch.
-A node therefore remembers what it has admitted from each epoch, and its answer lists that. Nothing is ignored while logs are rebuilt, or while a listed lease names an earlier boot of the node.
-So if such a node restarts before those ticks are decided, they can still be adopted. Their bytes are correct. An expected failure shows this; closing it needs the admissions on disk, and so a sync for each duplicate.
+A node therefore remembers what it has admitted from each epoch, and its answer lists that. Nothing is ignored while logs are rebuilt.
+
+A restart erases that list, and the first fix then ignored nothing on the node. But a tick that a listed lease saved is on the rest of its copyset too, and the lease is not fenced
+before those nodes have answered. So a restarted node's ticks are now kept only if a whole copyset of that lease has restarted, has damage or is declared lost.
+
+**Still open.** In that case, as after a blackout, the answers are the same for a stale append and for an acknowledged tick whose other copy was wiped, which F1 must keep. So the ticks are adopted. Their bytes are
+correct. Two ways to tell the cases apart on disk were examined and not built. Storing a duplicate again under its new epoch fails, because a stale append can then replace the valid one. Records of admissions need a new
+log format and a sync for each duplicate, and boots of earlier releases have none.
 
 **Test.** `tests/simulation/test_missed_fence.py` and `tests/unit/log/test_dropped_epochs.py`. In the tester's case, the cut-off nodes took 3,823 such fragments, and none was archived.
 

@@ -19,15 +19,16 @@ from tests.simulation.faults import restart_nodes
 from tests.simulation.test_fencing_rules import cut_nodes, is_listed, wait_until
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload, use_two_replicas
 
-RESTART_BUG = pytest.mark.xfail(
+COPYSET_RESTART_BUG = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="if a storage node that missed a fence restarts soon after, a retired writer's data can enter the log",
+    reason="if a storage node that missed a fence restarts together with a whole copyset, "
+    "a retired writer's data can enter the log",
 )
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=RESTART_BUG)])
-def test_append_of_a_dropped_epoch_between_runs_is_not_committed(is_restarted):
+@pytest.mark.parametrize("restart_count", [0, 1, pytest.param(2, marks=COPYSET_RESTART_BUG)])
+def test_append_of_a_dropped_epoch_between_runs_is_not_committed(restart_count):
     async def play_script(cluster, operator):
         lease, log = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), (1, Stream.REDUCED)
         replica = lease.nodeset[0]
@@ -44,7 +45,7 @@ def test_append_of_a_dropped_epoch_between_runs_is_not_committed(is_restarted):
             reply = await operator.peers.call(cluster.nodes[replica.node].address, Append([entry]), 1.0)
             assert reply.results == [AppendResult.SYNCED]
         await asyncio.sleep(5)
-        restart_nodes(cluster, [replica.node] if is_restarted else [])
+        restart_nodes(cluster, [other.node for other in lease.nodeset[:restart_count]])
         await operator.start_run()
         await asyncio.sleep(1)
         await operator.controller.call(MoveSlots([1], None, "operator"))

@@ -110,9 +110,11 @@ def decide_slot(
             # The last loss is where `unsavable` begins to apply.
             reported_losses=examined.clip_intervals(all_facts.reported_losses) + all_facts.reported_losses[-1:],
         )
-        holes = _add_extents(
-            decision, stream, facts, _clip_answers(answers.values(), stream, examined), examined, replica_count
-        )
+        adoptable = [
+            omit_dropped_epochs(answer, stream, record, answers, lost_nodes)
+            for answer in _clip_answers(answers.values(), stream, examined)
+        ]
+        holes = _add_extents(decision, stream, facts, adoptable, examined, replica_count)
         fence_ticks[stream] = _close_holes(decision, stream, facts, holes, examined.horizon_tick, answers, lost_nodes)
         if not examined.is_complete:
             has_unexamined_ticks = True
@@ -201,7 +203,6 @@ def _add_extents(
     # No hole is closed from `queued_tick` on, and a copy of an append that is still in flight would only add load.
     has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in decision.record.leases)
     in_flight = [] if has_retired_lease else [(facts.queued_tick, MAX_TICK)]
-    answers = [omit_dropped_epochs(answer, stream, decision.record) for answer in answers]
     for extent in list_found_extents(answers, stream, covered + in_flight):
         covered.append((extent.start_tick, extent.end_tick))
         if count_racks(extent.replicas) >= replica_count:

@@ -78,20 +78,36 @@ def list_blocking_nodes(
     ]
 
 
-def omit_dropped_epochs(answer: FenceAnswer, stream: Stream, record: SlotRecord) -> FenceAnswer:
+def omit_dropped_epochs(
+    answer: FenceAnswer,
+    stream: Stream,
+    record: SlotRecord,
+    answers: Mapping[str, FenceAnswer],
+    lost_nodes: Collection[str],
+) -> FenceAnswer:
     """Return `answer` without the ticks that only epochs whose leases have been dropped have appended.
 
     All that those epochs saved is in the log (F6). A node that missed their fence may since have admitted more (F4).
+
+    A node that has restarted no longer knows whether it acknowledged such a tick to a listed lease as well. But if that
+    lease saved the tick, the rest of its copyset has it too, and the lease is not fenced before they answer (F3). So
+    the tick is kept only if `answers` and `lost_nodes` show a whole copyset of which no node can prove its absence.
     """
     inventory, listed_epochs = answer.inventories[stream], {lease.epoch for lease in record.leases}
 
     def is_dropped(epoch: Epoch) -> bool:
         return epoch <= record.last_epoch and epoch not in listed_epochs
 
+    def may_have_lost_ticks(replica: StorageReplica) -> bool:
+        other = answers.get(replica.node)
+        return replica.node in lost_nodes if other is None else other.replica != replica or other.has_damage
+
     def may_have_saved_any_tick(lease: Lease) -> bool:
-        """It stands for forgotten epochs, or an earlier boot may have acknowledged a duplicate tick to it."""
+        if lease.writer is None:
+            return True
         replicas = [replica for replica in lease.nodeset if replica.node == answer.replica.node]
-        return lease.writer is None or any(replica.boot_id != answer.replica.boot_id for replica in replicas)
+        has_restarted = any(replica.boot_id != answer.replica.boot_id for replica in replicas)
+        return has_restarted and count_racks(filter(may_have_lost_ticks, lease.nodeset)) >= lease.replica_count
 
     dropped = [held for held in inventory.held if is_dropped(held.epoch)]
     if not dropped or any(map(may_have_saved_any_tick, record.leases)):

@@ -3,28 +3,59 @@
 import pytest
 from msgspec.structs import replace
 
+from runctl.log.commit import LogFacts, decide_slot
 from runctl.log.fencing import omit_dropped_epochs
-from runctl.model.leases import SlotRecord
+from runctl.model.extents import Extent
+from runctl.model.leases import LogState, SlotRecord, WriterRole
 from runctl.protocol.storage import HeldRange
-from tests.support.leases import SLOT, STREAM, build_answers, build_lease
+from tests.support.leases import SLOT, STREAM, build_answers, build_lease, build_replicas
 from tests.support.storage_node import build_chunk, run_in_loop, start_storage
 
 RECORD = SlotRecord(SLOT, last_epoch=2, leases=(build_lease(2),))
 
 
+def has_adoptable_ticks(record, boot_id, other_answers, lost_nodes=()):
+    """Node a holds ticks of epoch 1, and answers with `boot_id`."""
+    answers = other_answers | build_answers("a", record, held=[(0, 10)], boot_id=boot_id)
+    return bool(omit_dropped_epochs(answers["a"], STREAM, record, answers, lost_nodes).inventories[STREAM].held)
+
+
 @pytest.mark.parametrize(
-    ("record", "boot_id", "is_kept"),
+    ("record", "is_kept"),
     [
-        (RECORD, 1, False),
-        (RECORD, 2, True),
-        (replace(RECORD, leases=(replace(build_lease(2), writer=None),)), 1, True),
-        (SlotRecord(SLOT), 1, True),
+        (RECORD, False),
+        (replace(RECORD, leases=(replace(build_lease(2), writer=None),)), True),
+        (SlotRecord(SLOT), True),
     ],
-    ids=["dropped", "node_restarted", "epochs_forgotten", "epoch_unknown"],
+    ids=["dropped", "epochs_forgotten", "epoch_unknown"],
 )
-def test_ticks_are_omitted_only_with_proof(record, boot_id, is_kept):
-    answer = build_answers("a", record, held=[(0, 10)], boot_id=boot_id)["a"]
-    assert bool(omit_dropped_epochs(answer, STREAM, record).inventories[STREAM].held) == is_kept
+def test_ticks_are_omitted_only_with_proof(record, is_kept):
+    assert has_adoptable_ticks(record, 1, {}) == is_kept
+
+
+@pytest.mark.parametrize(
+    ("other_answers", "lost_nodes", "is_kept"),
+    [
+        (build_answers("bc", RECORD), "", False),
+        (build_answers("bc", RECORD), "c", False),
+        (build_answers("b", RECORD), "c", True),
+        (build_answers("b", RECORD) | build_answers("c", RECORD, boot_id=2), "", True),
+        (build_answers("b", RECORD) | build_answers("c", RECORD, damaged=[(0, 5)]), "", True),
+    ],
+    ids=["intact", "declared_but_intact", "declared_lost", "restarted", "damaged"],
+)
+def test_restarted_node_keeps_its_ticks_if_the_other_copy_may_be_gone(other_answers, lost_nodes, is_kept):
+    assert has_adoptable_ticks(RECORD, 2, other_answers, lost_nodes) == is_kept
+
+
+def test_ticks_of_a_restarted_node_stay_undecided_until_the_rest_of_each_copyset_answers():
+    record = replace(RECORD, leases=(build_lease(2, WriterRole.RETIRED),), logs={STREAM: LogState()})
+    logs = {STREAM: LogFacts(requested=[(0, 10)], timely=[(0, 10)], expired_tick=10)}
+    answers = build_answers("a", record, 10, held=[(0, 10)], boot_id=2) | build_answers("b", record, 10)
+    decision = decide_slot(record, logs, answers, (), 2)
+    assert (decision.record, decision.losses) == (record, {})
+    answers |= build_answers("c", record, 10, boot_id=2)
+    assert decide_slot(record, logs, answers, (), 2).copies == [(STREAM, Extent(0, 10, 1, build_replicas("a", 2)))]
 
 
 @run_in_loop
@@ -34,7 +65,7 @@ async def test_ticks_that_a_listed_epoch_appended_again_are_kept():
     for start_tick in (6, 2, 3):
         await node.append_chunks(build_chunk(start_tick, start_tick + 1, epoch=2), epoch=2)
     answer = replace(build_answers("a", RECORD)["a"], inventories={STREAM: await node.fence_log((0, 2))})
-    assert omit_dropped_epochs(answer, STREAM, RECORD).inventories[STREAM].held == [
+    assert omit_dropped_epochs(answer, STREAM, RECORD, {"a": answer}, ()).inventories[STREAM].held == [
         HeldRange(2, 4, 2),
         HeldRange(6, 7, 2),
     ]
