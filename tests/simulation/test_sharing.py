@@ -108,23 +108,13 @@ async def cut_node_then_lose_rack(world, node_index=2):
     return node, unreachable_nodes
 
 
-# The cut also hides an owner from the standby, which then saves that slot too. Without room, it would take turns.
+# The cut also hides an owner from the standby, which then saves that slot too, unless an orphan needs the room.
 @pytest.mark.parametrize(
     ("node_index", "slot_capacity"),
     [
         pytest.param(0, 6, id="preferred"),
         pytest.param(2, 3, id="spare"),
-        pytest.param(
-            0,
-            3,
-            id="preferred_without_room",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a standby that uses its last room for a slot whose working owner it cannot hear "
-                "leaves another slot unsaved for 3 s after a rack's loss",
-            ),
-        ),
+        pytest.param(0, 3, id="preferred_without_room"),
     ],
 )
 def test_standby_avoids_a_node_that_it_cannot_reach(node_index, slot_capacity):

@@ -126,6 +126,8 @@ class GetPeerReport(Request[PeerReport]):
 class ProgressReceipt(Message):
     # False while the controller lacks etcd, or most daemons.
     can_grant_leases: bool
+    # The reported slots whose owner is another process, and is saving them by its own current report.
+    served_slots: list[SlotId] = []
 
 
 class ReportProgress(Request[ProgressReceipt]):

@@ -34,6 +34,7 @@ class CellMultiplexer:
         self.answering_cells: set[CellId] = set()
         # When the controller of each cell last said that it can grant leases.
         self._receipt_times: dict[CellId, float] = {}
+        self._served_slots: dict[CellId, list[SlotId]] = {}
         cells.on_leave = self._remove_assignment
 
     def set_assignment(self, connection: Connection, assignment: Assignment) -> None:
@@ -46,6 +47,10 @@ class CellMultiplexer:
         """Return whether a controller could grant `slot` another lease."""
         receipt_time = self._receipt_times.get(self._cells_by_slot[slot], -math.inf)
         return asyncio.get_running_loop().time() - receipt_time < RECEIPT_LIFETIME_S
+
+    def collect_served_slots(self) -> set[SlotId]:
+        """Return the slots whose owners were saving them at each controller's latest answer, however old that is."""
+        return {slot for slots in self._served_slots.values() for slot in slots}
 
     def forward_report(self, _: Connection, report: ReportProgress) -> None:
         """Pass on the report of a peer that its controller does not answer."""
@@ -95,7 +100,9 @@ class CellMultiplexer:
     async def _call_controller(self, link: ControllerLink, report: ReportProgress) -> bool:
         if link.is_connected:
             with contextlib.suppress(TransportError):
-                if (await link.call(report, link.timing.eviction_timeout_s)).can_grant_leases:
+                receipt = await link.call(report, link.timing.eviction_timeout_s)
+                self._served_slots[report.cell] = receipt.served_slots
+                if receipt.can_grant_leases:
                     self._receipt_times[report.cell] = asyncio.get_running_loop().time()
                 return True
         return False

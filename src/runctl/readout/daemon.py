@@ -207,6 +207,7 @@ class Readout:
             if self._schedule:
                 report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
                 await self._multiplexer.send_report(report)
+                self.slots.scheduler.served_slots = self._multiplexer.collect_served_slots()
 
 
 async def run_daemon(context: NodeContext) -> None:

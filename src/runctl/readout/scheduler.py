@@ -102,6 +102,8 @@ class ReadScheduler:
         self._backlog_history = BacklogHistory()
         # The slots of the transfers that this process is making as a proxy.
         self.proxied_slots: set[SlotId] = set()
+        # The slots that a controller last knew their owners to be saving.
+        self.served_slots: set[SlotId] = set()
         self.slot_capacity = 0
         self.grid_ticks = 1
 
@@ -230,6 +232,7 @@ class ReadScheduler:
         The controller has counted the owned slots. Among the others, one that is being saved is given up only for one
         that is about to lose data, and only while the process keeps up. A standby cannot tell a dead owner from one
         that it merely does not hear, so its last capacity could otherwise go to duplicates while an orphan overruns.
+        So the `served_slots` come last.
 
         A controller gives an orphan that does not fit to another process, or retires its leases, within seconds. If
         servers in several racks fail while the control plane is down, neither happens. So ticks that are about to
@@ -251,6 +254,7 @@ class ReadScheduler:
             key=lambda capture: (
                 capture.lease.role is not WriterRole.OWNER,
                 capture.is_blocked,
+                capture.spec.slot in self.served_slots,
                 not (capture.has_low_headroom and (capture.is_leading or not late_roles)),
                 not capture.is_leading,
             )

@@ -176,8 +176,20 @@ class ProgressTable:
         report = self._queued_reports.popleft()
         if self._queued_reports:
             self.work.add_item(self._apply_next_report, None, WorkPriority.REPORTS)
-        report.reply.set_result(ProgressReceipt(self.can_grant_leases))
+        report.reply.set_result(ProgressReceipt(self.can_grant_leases, self._list_served_slots(report.message)))
         self._apply_report(report.message, report.arrival_time)
+
+    def _list_served_slots(self, message: ReportProgress) -> list[SlotId]:
+        """A standby that is only cut off from a working owner cannot tell that from the owner's failure."""
+        owned_slots = self._table.slots_by_owner.get(message.writer, ())
+        return [
+            progress.slot
+            for progress in message.slots
+            if progress.slot not in owned_slots
+            if (report := self.find_current_report(self._table.get_record(progress.slot).owner))
+            and report.message.writer.node in self._membership.alive_nodes
+            and progress.slot in self._confirmed_slots[report.message.writer.node]
+        ]
 
     def _apply_report(self, message: ReportProgress, arrival_time: float) -> None:
         previous = self.find_report(message.writer)
