@@ -14,3 +14,6 @@ storage.
 
 **Cost:** One query to the writers for each batch that has a gap. While no writer answers, the gap waits. Fragments wait at most 50 ms
 for it.
+
+**After a change of both writers**, as a later reading showed, the gap was still passed on: a new writer counts its predecessors' ticks as
+settled, but has no extents for them. Writers now list their losses, and the controller describes the other settled ticks. The same test covers this.

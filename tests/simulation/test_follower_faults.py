@@ -11,7 +11,7 @@ from runctl.archive.writer_directory import WriterDirectory
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
 from runctl.sim.faults import FaultKind
 from tests.simulation import faults
@@ -44,7 +44,8 @@ def test_unreadable_backlog_delays_no_batch_of_the_rings(monkeypatch):
     run_script(play_script)
 
 
-def test_saved_ticks_that_a_restarted_frontend_lacks_come_from_storage(monkeypatch):
+@pytest.mark.parametrize("are_writers_replaced", [False, True])
+def test_saved_ticks_that_a_restarted_frontend_lacks_come_from_storage(are_writers_replaced, monkeypatch):
     read_ranges = RingReader.read_ranges
 
     async def play_script(cluster, _):
@@ -52,6 +53,10 @@ def test_saved_ticks_that_a_restarted_frontend_lacks_come_from_storage(monkeypat
         follower = Follower(cluster, live=True)
         await asyncio.sleep(3)
         boot_tick = cluster.get_present_tick()
+        if are_writers_replaced:
+            await asyncio.sleep(1)
+            faults.restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
+            await asyncio.sleep(2)
 
         async def read_restarted_ring(*arguments):
             batch = await read_ranges(*arguments)

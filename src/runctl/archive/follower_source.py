@@ -167,6 +167,8 @@ class FollowerSource(DataSource):
         unsaved = {}
         for log_id, tails in (await self._writers.fetch_tails(start_ticks)).items():
             saved = list_extent_ranges(extent for tail in tails for extent in tail.extents)
+            # A new writer has no extents for what its predecessors saved, although it counts those ticks as settled.
+            saved += [part for tail in tails for part in subtract_ranges(tail.settled_ranges, tail.lost_ranges)]
             unsaved[log_id] = subtract_ranges([(start_ticks[log_id], MAX_TICK)], [*saved, *_list_due_ranges(tails)])
         return unsaved
 

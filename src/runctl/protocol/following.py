@@ -26,6 +26,8 @@ class LogTail(Struct, array_like=True, gc=False):
     # The ticks that are saved, lost or final. Only the cell's controller can describe those that `extents` omit.
     settled_ranges: list[TickRange]
     requested_ranges: list[TickRange]
+    # The ticks that the writer has lost, and that it does not know to be saved. They are a part of `settled_ranges`.
+    lost_ranges: list[TickRange]
 
 
 class LogTailList(Message):

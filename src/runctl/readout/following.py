@@ -8,7 +8,7 @@ from runctl.model.extents import Extent, clip_extents, merge_extents
 from runctl.model.gaps import list_gap_ranges
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges, to_ticks
 from runctl.protocol.following import (
     BACKLOG_AGE_TICKS,
     GetLeasedSlots,
@@ -87,6 +87,7 @@ class FollowerService:
             previous_epoch=max((extent.epoch for extent in extents if extent.end_tick <= start_tick), default=Epoch(0)),
             settled_ranges=[*writer.saved_ranges, *list_gap_ranges(writer.losses)],
             requested_ranges=compute_requested_ranges(self._schedule, capture.spec, stream),
+            lost_ranges=subtract_ranges(list_gap_ranges(writer.losses), writer.saved_ranges),
         )
 
     async def _relay_reads(self, _: Connection, request: RelayRingReads) -> RingData:
