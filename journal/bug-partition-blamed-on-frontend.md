@@ -13,3 +13,8 @@ exactly like a failed front-end beside a failed rack.
 **Test.** `tests/unit/frontend/test_witnesses.py`.
 
 **Cost.** Six polls instead of four during an outage. While half of the racks, or all other rows, are down, a silent front-end's loss is `ring_overrun`.
+
+**Why the majority's case stays open.** In it, and in a real outage beside a dead rack, the writers and a controller among them get exactly the same messages
+until the partition ends. So no rule gives both the right reason when the loss is committed. Requiring every rack's confirmation only moves the error to
+`isolate_frontend_and_kill_owner`. Waiting for the silent rack would keep the range `pending`, and stop archiving, for as long as a rack is down.
+The expected failure is in `tests/simulation/test_partition_loss_reasons.py`.

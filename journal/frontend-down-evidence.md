@@ -32,7 +32,7 @@ All four paths now use one range of ticks per outage, which the writer computes 
 
 ## Limits
 
-The margins of 3 s can give the label to ticks that an overloaded cluster would have lost anyway. A process takes its witnesses from the
+The margin of 3 s after an outage can give the label to ticks that an overloaded cluster would have lost anyway. The one before it [ends at the last usable reply](bug-outage-claims-earlier-losses.md). A process takes its witnesses from the
 configuration with which it started. If most of them have since been removed, its losses to silence are `ring_overrun` until it restarts.
 
 ## Checks

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.etcd.keys import LOSSES
-from runctl.frontend.outages import OutageTracker
 from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
@@ -16,7 +15,7 @@ from tests.simulation.faults import cut_links, list_hosts
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.scenario import wait_until
 from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
-from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS
+from tests.simulation.virtual_cluster import FRONTEND
 
 
 def test_outage_is_frontend_down_although_the_witnesses_of_the_start_were_removed(monkeypatch):
@@ -44,16 +43,17 @@ def test_outage_is_frontend_down_although_the_witnesses_of_the_start_were_remove
     run_health_script(play_script)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="ticks that the cluster itself loses within 3 s of a front-end's outage are reported as frontend_down",
-)
 def test_tick_that_left_the_ring_before_an_outage_is_not_attributed_to_it():
-    tracker = OutageTracker()
-    tracker.record_evidence(to_ticks(100), GRID_TICKS, time=0.0)
-    start_tick, _ = tracker.find_range(now=0.0)
-    assert start_tick > to_ticks(98)
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(cluster.spec.ring_depth_s + 4)
+        capture = cluster.daemons[cluster.read_slot_record(1).owner.node].slots.captures[1]
+        expiring_tick = cluster.get_present_tick() - to_ticks(cluster.spec.ring_depth_s)
+        for _ in cut_links(cluster, [FRONTEND.host], list_hosts(cluster)):
+            await wait_until(lambda: capture.outage_range)
+        assert expiring_tick - to_ticks(0.2) < capture.outage_range[0] <= expiring_tick
+
+    run_health_script(play_script)
 
 
 @pytest.mark.xfail(

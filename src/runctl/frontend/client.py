@@ -57,6 +57,8 @@ class FrontendClient:
         self._request_time: float | None = None
         self._oldest_tick = MIN_TICK
         self.reply_time = -math.inf
+        # Of the latest reply without a fault that makes every stream unreadable.
+        self._usable_time = -math.inf
         # When the witnesses confirmed the silence, unless they have failed to since, and when that was last conclusive.
         self._confirmation_time = self._verdict_time = -math.inf
 
@@ -94,7 +96,7 @@ class FrontendClient:
         is_repeated = is_confirmed and self._confirmation_time > self.reply_time
         self._confirmation_time = request_time if is_confirmed else -math.inf
         if is_repeated:
-            self._record_outage(self._outage, request_time)
+            self._record_outage(self._outage, request_time, self._usable_time)
         if is_repeated or not is_confirmed:
             self._verdict_time = request_time
 
@@ -144,9 +146,11 @@ class FrontendClient:
         self._failure_count, self._request_time, self.reply_time = 0, None, get_monotonic_time()
         data = self._checker.check_reply(all_reads, reply, geometry, request_time, self.reply_time)
         if self._checker.fault:
-            self._record_outage(self._outage, request_time)
+            self._record_outage(self._outage, request_time, self._usable_time)
+        else:
+            self._usable_time = self.reply_time
         for slot in filter(self._checker.has_unreadable_stream, monitored_slots):
-            self._record_outage(self._slot_outages[slot.slot], request_time)
+            self._record_outage(self._slot_outages[slot.slot], request_time, self._checker.find_usable_time(slot))
         if data:
             self._oldest_tick = data.oldest_tick
             del data.results[len(reads) :]
@@ -154,12 +158,12 @@ class FrontendClient:
                 await self._on_reply(self.reply_time - first_request_time)
         return data
 
-    def _record_outage(self, outage: OutageTracker, request_time: float) -> None:
+    def _record_outage(self, outage: OutageTracker, request_time: float, usable_time: float) -> None:
         """The evidence dates from its request, because this process may have been paused before it saw the reply."""
         depth_ticks, grid_ticks = self._get_geometry()
         expiring_tick = self.get_present_tick() - to_ticks(get_monotonic_time() - request_time) - depth_ticks
         if expiring_tick > MIN_TICK:
-            outage.record_evidence(Tick(expiring_tick), grid_ticks, request_time)
+            outage.record_evidence(Tick(expiring_tick), grid_ticks, request_time, usable_time)
 
     def _is_unreachable(self, timeout_s: float, now: float) -> bool:
         """A reply that is arriving slowly shows a saturated link, not a failed front-end."""

@@ -9,7 +9,8 @@ from collections.abc import Iterable
 
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, ceil_to_grid, floor_to_grid, to_ticks
 
-# An outage begins up to this long before its first evidence, and reads resume up to this long after its last.
+# An outage begins up to this long before its first evidence, but not before the last usable reply. Reads resume up to
+# this long after its last evidence.
 OUTAGE_MARGIN_S = 3.0
 
 
@@ -21,11 +22,12 @@ class OutageTracker:
         self._start_tick = self._end_tick = MIN_TICK
         self._evidence_time = -math.inf
 
-    def record_evidence(self, expiring_tick: Tick, grid_ticks: int, time: float) -> None:
-        """The front-end was down at `time`, when `expiring_tick` was leaving the ring."""
+    def record_evidence(self, expiring_tick: Tick, grid_ticks: int, time: float, usable_time: float) -> None:
+        """The front-end was down at `time`, when `expiring_tick` was leaving the ring. It worked at `usable_time`."""
         margin_ticks = to_ticks(OUTAGE_MARGIN_S)
         if time - self._evidence_time >= 2 * OUTAGE_MARGIN_S:
-            self._start_tick = floor_to_grid(max(0, expiring_tick - margin_ticks), grid_ticks)
+            lead_ticks = to_ticks(min(OUTAGE_MARGIN_S, max(0.0, time - usable_time)))
+            self._start_tick = floor_to_grid(max(0, expiring_tick - lead_ticks), grid_ticks)
         if time >= self._evidence_time:
             self._end_tick, self._evidence_time = ceil_to_grid(expiring_tick + margin_ticks, grid_ticks), time
 

@@ -64,6 +64,10 @@ class ReplyChecker:
         faults = [self._streams[slot.slot, stream].blocking_fault for stream in slot.streams]
         return any(fault and fault is not FrontendFault.LINK_DOWN for fault in faults)
 
+    def find_usable_time(self, slot: SlotSpec) -> float:
+        """Return the latest time at which every stream of `slot` is known to have been readable."""
+        return min(self._streams[slot.slot, stream].usable_time for stream in slot.streams)
+
     def get_slot_fault(self, slot: SlotSpec, now: float) -> FrontendFault | None:
         """Return a fault that blocks reading, if there is one."""
         faults = [self.fault] if self.fault else []

@@ -20,6 +20,8 @@ FAULT_HOLD_S = 5.0
 @dataclass(slots=True)
 class StreamState:
     result_time: float = -math.inf
+    # Of the latest result without a fault that blocks reading.
+    usable_time: float = -math.inf
     # When the results began to hold only gaps.
     gap_time: float | None = None
     blocking_fault: FrontendFault | None = None
@@ -30,6 +32,8 @@ class StreamState:
         self.gap_time = (self.gap_time or now) if is_gap_only else None
         if fault is FrontendFault.PAYLOAD_CHECKSUM:
             self.payload_fault_time, fault = now, None
+        if fault is None:
+            self.usable_time = now
         is_link_down = self.gap_time is not None and now - self.gap_time >= LINK_DOWN_S
         self.blocking_fault = fault or (FrontendFault.LINK_DOWN if is_link_down else None)
 
