@@ -6,13 +6,17 @@ from dataclasses import replace
 from functools import partial
 
 import pytest
+from msgspec import structs
 
+from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from tests.simulation import faults
 from tests.simulation.scenario import run_script
 from tests.simulation.shared_dump import record_dump
+from tests.simulation.test_cell_growth import apply_spec
 from tests.simulation.test_loss_reasons import cut_owner_from_frontend_and_kill_standby
 from tests.simulation.test_sharing import FAULT_TIME_S, SMALL, pause_until_dump_end
+from tests.simulation.virtual_cluster import FRONTEND
 
 # A tenth of what the busiest slot needs of its writer's link.
 SLOW_BYTES_PER_S = 1e6
@@ -55,6 +59,20 @@ def test_last_writer_that_is_cut_off_from_its_frontend_loses_nothing():
         for _ in zip(
             cut_owner_from_frontend_and_kill_standby(cluster), faults.pause_control_plane(cluster), strict=True
         ):
+            await asyncio.sleep(cluster.spec.ring_depth_s + 5)
+
+    run_script(play_script)
+
+
+def test_server_that_was_added_after_the_writers_started_is_a_proxy():
+    async def play_script(cluster, operator):
+        old_hosts = [faults.get_host(cluster, name) for name in cluster.list_names(NodeKind.READOUT)]
+        server = structs.replace(cluster.spec.servers_by_name["r0"], name="r9", host="r9", slot_capacity=6)
+        spec = structs.replace(cluster.spec, servers=(*cluster.spec.servers, server))
+        await cluster.extend_cluster(await apply_spec(cluster, operator, spec))
+        await asyncio.sleep(10)
+        cut = faults.cut_links(cluster, old_hosts, [FRONTEND.host])
+        for _ in zip(cut, faults.pause_control_plane(cluster), strict=True):
             await asyncio.sleep(cluster.spec.ring_depth_s + 5)
 
     run_script(play_script)

@@ -9,6 +9,20 @@ from runctl.protocol.base import Message, Request
 from runctl.protocol.storage import Priority
 
 
+class ProxyList(Message):
+    generation: int
+    # By node name.
+    addresses: dict[str, Address]
+
+
+class GetProxies(Request[ProxyList]):
+    """From a writer whose configuration is outdated to its cell's controller, before it needs a proxy."""
+
+    slot: SlotId
+    node: str
+    server: str
+
+
 class TransferResult(Message):
     """It may cover only a part of the requested range."""
 

@@ -93,6 +93,7 @@ class Readout:
                 self._group.create_task(self.slots.scheduler.monitor_outages(self._witnesses))
                 self._group.create_task(self._witnesses.follow_controller(self._link.call))
                 self._group.create_task(self._clock.follow_controller(self._link.call))
+                self._group.create_task(self._proxy_client.follow_controller(self._link))
                 self._group.create_task(self._alert_forwarder.run())
                 self._group.create_task(self._proxy_service.run())
                 await self._report_progress()

@@ -5,26 +5,30 @@ ring beside idle servers. So its leading writer sends ranges to proxies, and cou
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
-from runctl.model.identifiers import NodeKind, SlotId
-from runctl.model.spec import NodeSpec, select_spread_nodes
+from runctl.model.identifiers import Address, SlotId
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
-from runctl.protocol.proxies import TransferResult, TransferTicks
+from runctl.node.link import ControllerLink
+from runctl.node.proxies import select_proxies
+from runctl.protocol.proxies import GetProxies, ProxyList, TransferResult, TransferTicks
 from runctl.readout.capture import SlotCapture
 from runctl.readout.claims import Demand, ProxyClaim
 from runctl.readout.proxy_service import TRANSFER_TIMEOUT_S
 from runctl.readout.slots import CaptureSet
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
 # The backlog at which a controller would grant an auxiliary lease.
 MIN_BACKLOG_S = 1.5
-MAX_PROXY_COUNT = 16
+# After a change of the configuration, one slot's proxies are fetched in each such interval, to spare the controller.
+REFRESH_INTERVAL_S = 2.0
 # A process that has refused or saved nothing is not asked again for this long.
 RETRY_DELAY_S = 0.5
 # After a transfer, a slow writer reads nothing for this long. Its reads would save little, and
@@ -36,7 +40,8 @@ MAX_SLOW_FRACTION = 0.25
 
 @dataclass(eq=False)
 class ProxyState:
-    node: NodeSpec
+    name: str
+    address: Address
     # It is infinite while a request is in flight.
     retry_time: float = 0.0
     # Of the latest transfer. The quickest proxy gets the oldest ticks, and one that has refused gets the newest.
@@ -50,13 +55,29 @@ class ProxyClient:
         self._has_controller = has_controller
         self._loop = asyncio.get_running_loop()
         self._peers = PeerPool(context.network, Router(tolerates_idle_peers=True))
-        self._proxies: dict[str, ProxyState] = {}
-        self._proxies_by_slot: dict[SlotId, list[ProxyState]] = {}
+        self._proxies: dict[tuple[str, Address], ProxyState] = {}
+        self._proxy_lists: dict[SlotId, ProxyList] = {}
         # Since when no other writer has preceded this one, by slot.
         self._leading_times: dict[SlotId, float] = {}
 
     def close(self) -> None:
         self._peers.close()
+
+    async def follow_controller(self, link: ControllerLink) -> None:
+        """Keep the proxies current after `apply`. When they are needed, no controller can name them."""
+        while True:
+            await asyncio.sleep(link.get_phase_delay(REFRESH_INTERVAL_S))
+            outdated_slots = (
+                slot
+                for slot in self._slots.captures
+                if self._proxy_lists.get(slot, self._context.spec).generation < link.marks.spec_generation
+            )
+            if link.is_connected and (slot := next(outdated_slots, None)) is not None:
+                with contextlib.suppress(TransportError):
+                    self._proxy_lists[slot] = await link.call(self._build_list_request(slot), REFRESH_INTERVAL_S)
+
+    def _build_list_request(self, slot: SlotId) -> GetProxies:
+        return GetProxies(slot, self._context.node.name, self._context.node.server.name)
 
     def request_transfers(self) -> None:
         """Call this periodically. The slot with the oldest ticks goes first."""
@@ -97,21 +118,14 @@ class ProxyClient:
 
     def _iterate_free_proxies(self, slot: SlotId, now: float) -> Iterator[tuple[ProxyState, Connection]]:
         """No range waits for a handshake, which takes seconds in a slow process, and longer if the proxy is down."""
-        if slot not in self._proxies_by_slot:
-            spec, own_node = self._context.spec, self._context.node
-            nodes = [
-                node
-                for node in spec.list_nodes(NodeKind.READOUT)
-                if node.server.name != own_node.server.name and spec.is_cabled(slot, node.server.name)
-            ]
-            self._proxies_by_slot[slot] = [
-                self._proxies.setdefault(node.name, ProxyState(node))
-                for node in select_spread_nodes(nodes, own_node.name, MAX_PROXY_COUNT)
-            ]
-        for proxy in sorted(self._proxies_by_slot[slot], key=lambda proxy: proxy.duration_s):
-            connection = self._slots.peers.get_connection(proxy.node.name) or self._peers.get_connection(
-                proxy.node.address
-            )
+        if slot not in self._proxy_lists:
+            self._proxy_lists[slot] = select_proxies(self._context.spec, self._build_list_request(slot))
+        proxies = [
+            self._proxies.setdefault((name, address), ProxyState(name, address))
+            for name, address in self._proxy_lists[slot].addresses.items()
+        ]
+        for proxy in sorted(proxies, key=lambda proxy: proxy.duration_s):
+            connection = self._slots.peers.get_connection(proxy.name) or self._peers.get_connection(proxy.address)
             if connection and proxy.retry_time <= now:
                 yield proxy, connection
 

@@ -19,9 +19,11 @@ from runctl.model.identifiers import FRONTEND_STREAMS, SlotId
 from runctl.model.leases import WriterRole
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import Tick, clip_ranges
+from runctl.node.proxies import select_proxies
 from runctl.node.shared_fetch import share_replies
 from runctl.protocol.clock import GetWitnesses
 from runctl.protocol.leases import CaptureState
+from runctl.protocol.proxies import GetProxies
 from runctl.protocol.queries import (
     GetLogLayouts,
     GetSlots,
@@ -59,6 +61,7 @@ class SlotQueries:
         router.add(GetLogLayouts, share_replies(self._list_log_layouts))
         router.add(GetLogProgress, share_replies(self._list_log_progress))
         router.add(GetWitnesses, lambda _, request: build_witness_list(self._membership.cluster_spec, request))
+        router.add(GetProxies, lambda _, request: select_proxies(self._membership.cluster_spec, request))
 
     async def _wait_for_first_reports(self) -> None:
         """Until an owner reports, a new term has a lower saved tick than the one that clients were last shown."""

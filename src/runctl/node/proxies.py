@@ -1,0 +1,17 @@
+"""Chooses the readout processes that a writer asks to be its proxies."""
+
+from runctl.model.identifiers import NodeKind
+from runctl.model.spec import ClusterSpec, select_spread_nodes
+from runctl.protocol.proxies import GetProxies, ProxyList
+
+MAX_PROXY_COUNT = 16
+
+
+def select_proxies(spec: ClusterSpec, request: GetProxies) -> ProxyList:
+    nodes = [
+        node
+        for node in spec.list_nodes(NodeKind.READOUT)
+        if node.server.name != request.server and spec.is_cabled(request.slot, node.server.name)
+    ]
+    selected = select_spread_nodes(nodes, request.node, MAX_PROXY_COUNT)
+    return ProxyList(spec.generation, {node.name: node.address for node in selected})
