@@ -13,3 +13,5 @@ union of partly overlapping sets is still not predicted.
 **Test:** `tests/unit/controller/test_drain_warnings.py`.
 
 **Cost:** None.
+
+The same warning counted slots that are excluded from runs and dumps, which need no capacity. It now omits them, and the same test covers that.

@@ -14,11 +14,12 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.process_tables import REPLICAS
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_slots
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.processes import ReplicaRecord
 from runctl.model.spec import ClusterSpec, NodeSpec, compute_quorum
 from runctl.protocol.cells import DrainCapacity, GetDrainCapacity
 from runctl.protocol.processes import ProcessState
+from runctl.runs.exclusions import collect_fully_excluded_slots
 from runctl.transport.errors import TransportError
 
 
@@ -45,14 +46,17 @@ def _list_storage_hazards(cells: Sequence[DrainCapacity], replica_count: int) ->
         )
 
 
-def _list_rack_shortages(spec: ClusterSpec, remaining_servers: set[str]) -> Iterator[str]:
+def _list_rack_shortages(
+    spec: ClusterSpec, remaining_servers: set[str], excluded_slots: Collection[SlotId]
+) -> Iterator[str]:
     """Yield the worst shortage that the loss of a rack would cause, of all slots or of those with the same cabling."""
-    cabled_counts = Counter(spec.cabled_servers.values())
+    slots = spec.slots_by_id.keys() - excluded_slots
+    cabled_counts = Counter(servers for slot, servers in spec.cabled_servers.items() if slot in slots)
     demands = {
         servers: sum(count for subset, count in cabled_counts.items() if subset <= servers) for servers in cabled_counts
     }
     excess_counts: Counter[str] = Counter()
-    for servers, slot_count in (demands | {frozenset(spec.servers_by_name): len(spec.slots)}).items():
+    for servers, slot_count in (demands | {frozenset(spec.servers_by_name): len(slots)}).items():
         capacities: Counter[str] = Counter()
         for name in sorted(servers & remaining_servers):
             if (server := spec.servers_by_name[name]).slot_capacity:
@@ -128,7 +132,10 @@ class DrainHazards:
             racks = format_count(len(storage_racks), "rack")
             yield f"storage would remain in {racks}, so losing one would stop capture"
         if spec.servers_by_name[server_name].slot_capacity:
-            yield from _list_rack_shortages(spec, self._membership.list_live_servers() - removed_servers)
+            excluded_slots = collect_fully_excluded_slots(self._store.control.exclusions)
+            yield from _list_rack_shortages(
+                spec, self._membership.list_live_servers() - removed_servers, excluded_slots
+            )
         if NodeKind.ARCHIVER in roles:
             archivers = self._membership.list_members(NodeKind.ARCHIVER)
             servers = {member.node.server.name for member in archivers if member.is_alive} - removed_servers
