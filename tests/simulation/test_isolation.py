@@ -6,7 +6,7 @@ from runctl.controller.cell.slots.eviction import CRASH_WINDOW_S
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots
-from tests.simulation.faults import restart_nodes
+from tests.simulation.faults import cut_power, restart_nodes
 from tests.simulation.health_checks import read_alarms
 from tests.simulation.scenario import run_script, wait_until_capturing
 from tests.simulation.virtual_cluster import scale_spec
@@ -59,5 +59,17 @@ def test_slots_that_catch_up_between_the_exits_of_all_writers_go_on_sharing_proc
             await asyncio.sleep(4)
         await asyncio.sleep(cluster.spec.ring_depth_s)
         assert all(cluster.read_slot_record(slot).owner for slot in cluster.spec.slots_by_id)
+
+    run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))
+
+
+def test_power_cycles_of_its_owners_isolate_no_slot():
+    async def play_script(cluster, _operator):
+        for _ in range(4):
+            for _ in cut_power(cluster, [cluster.read_slot_record(0).owner.node]):
+                await asyncio.sleep(1.5)
+            await asyncio.sleep(6)
+            assert cluster.read_slot_record(0).find_writer(WriterRole.STANDBY)
+        assert "slots_isolated" not in read_alarms(cluster)
 
     run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))

@@ -35,6 +35,8 @@ class Member:
     is_alive: bool = False
     # Its agent has reported the exit of this incarnation.
     has_exited: bool = False
+    # The latest incarnation that went silent with its connection open, as in a power loss, and has no reported exit.
+    vanished_incarnation: Incarnation | None = None
     connection: Connection | None = None
     marks: HighWaterMarks = field(default_factory=HighWaterMarks)
     storage_report: StorageReport | None = None
@@ -147,6 +149,11 @@ class Membership:
         member = self.find_writer_member(writer)
         return not writer or not member or member.has_exited or member.incarnation not in (writer.incarnation, None)
 
+    def has_vanished(self, writer: Writer | None) -> bool:
+        """Return whether `writer` ended with its server. A crash of the process alone closes its connection."""
+        member = self.find_writer_member(writer)
+        return bool(writer and member and member.vanished_incarnation == writer.incarnation)
+
     def call_member(self, name: str, request: Request[ReplyT], timeout_s: float) -> Awaitable[ReplyT]:
         member = self.members.get(name)
         if member is None or member.connection is None:
@@ -243,7 +250,7 @@ class Membership:
     def record_exit(self, _: Connection, report: NodeExit) -> None:
         member = self.members.get(report.node)
         if member and member.pid == report.pid and not member.has_exited:
-            member.has_exited = True
+            member.has_exited, member.vanished_incarnation = True, None
             self._mark_failed(member)
 
     def record_storage_report(self, connection: Connection, report: StorageReport) -> None:
@@ -272,6 +279,8 @@ class Membership:
         for member in silent_members:
             if member.is_alive:
                 logger.warning("%s went silent", member.node.name)
+                if member.is_reachable:
+                    member.vanished_incarnation = member.incarnation
                 self._mark_failed(member, is_conclusive=self.is_silence_conclusive())
 
     def notify_change(self, member: Member) -> None:
@@ -313,6 +322,8 @@ class Membership:
             if member.node.kind in CAPTURE_KINDS and self.is_isolated():
                 self.isolation_end_time = self.clock.time
             member.is_alive, member.return_time = True, self.clock.time
+            if member.vanished_incarnation == member.incarnation:
+                member.vanished_incarnation = None
             self.alive_nodes[member.node.name] = member.node.server.name
             if member.node.kind is NodeKind.READOUT:
                 self.readmission_backoffs[member.node.server.name].record_return(self.clock.time)

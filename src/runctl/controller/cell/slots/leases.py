@@ -496,7 +496,7 @@ class LeaseReconciler:
         if old.owner == new.owner:
             return
         self._moves.add_change(OwnerChange(slot, old.owner, new.owner), owner_cause, self._actors.get(slot))
-        if owner_cause is Cause.EXITED:
+        if owner_cause is Cause.EXITED and not self._membership.has_vanished(old.owner):
             self._histories[slot].record_crash(self._clock.time)
         if new.owner:
             # The slot may have taken the room that its new owner had reserved for other slots' standbys.
