@@ -80,6 +80,7 @@ NODE_FIELDS = st.fixed_dictionaries(
         "boot_id": st.none(),
         "min_priority": st.sampled_from(Priority),
         "is_draining": st.booleans(),
+        "has_room_for_dump": st.booleans(),
         "latency_class": st.sampled_from(LatencyClass),
     },
 )

@@ -24,7 +24,7 @@ from runctl.transport.errors import UnreachableError
 
 logger = logging.getLogger(__name__)
 
-_get_disk_state = attrgetter("min_priority", "is_disk_failed", "damaged_logs")
+_get_disk_state = attrgetter("min_priority", "has_room_for_dump", "is_disk_failed", "damaged_logs")
 
 
 @dataclass(eq=False, slots=True)

@@ -47,6 +47,8 @@ class StorageNode(Struct, frozen=True, gc=False):
     silent_boot_id: Incarnation | None = None
     server: str | None = None
     latency_class: LatencyClass = LatencyClass.NORMAL
+    # It would still take runs after its share of one dump.
+    has_room_for_dump: bool = True
 
     @property
     def replica(self) -> StorageReplica:
@@ -134,6 +136,7 @@ def list_storage_nodes(membership: Membership, directives: Directives) -> list[S
                 latency_class=classify_latency(
                     report.sustained_latency_s if report else 0.0, membership.timing.flush_interval_s
                 ),
+                has_room_for_dump=report is None or report.has_room_for_dump,
                 is_draining=is_released or node.server.name in directives.draining_servers,
                 is_declared_lost=node.name in directives.lost_nodes,
                 silent_boot_id=member.incarnation if may_return and not member.is_serving_storage else None,

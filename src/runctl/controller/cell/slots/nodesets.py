@@ -3,6 +3,9 @@
 A nodeset has `replica_count` + SPARE_NODE_COUNT nodes in distinct racks that take dumps, as far as the cluster has
 them. If some of them have no space for runs, it also lists nodes that do. Run data thus converges on the last nodes
 with space, while dumps stay spread over all. A slow node is replaced only if it is needed as a spare, or for its row.
+
+A dump can take a node's space for runs within seconds, and no controller may be there to change the nodeset then. So it
+also lists a copyset and a spare that would still have such space, as far as the cluster has them.
 """
 
 from collections import Counter, defaultdict
@@ -17,6 +20,10 @@ from runctl.protocol.storage import Priority
 COPYSET_WEIGHT = 8
 
 Nodeset = tuple[StorageReplica, ...]
+
+
+def _takes_runs_after_dump(node: StorageNode) -> bool:
+    return node.has_room_for_dump and node.min_priority is Priority.RUN and not node.is_draining
 
 
 class NodesetSelector:
@@ -60,10 +67,23 @@ class NodesetSelector:
         if len(for_runs) < len(chosen):
             added = self.extend_copyset(for_runs, len(chosen), Priority.RUN, loads, writer_domain)
             chosen += [node for node in added if node.min_priority is Priority.RUN and node not in chosen]
+        chosen += self._select_nodes_with_room(chosen, loads)
         chosen = [node for index, node in enumerate(chosen) if index < self.replica_count or not node.is_draining]
-        if len(chosen) < self.replica_count:
+        if len({node.rack for node in chosen}) < self.replica_count:
             return ()
         return tuple(node.replica for node in chosen)
+
+    def _select_nodes_with_room(self, chosen: list[StorageNode], loads: Counter[str]) -> list[StorageNode]:
+        """Return the nodes to add to `chosen`, so that a copyset and a spare take runs after a dump."""
+        racks = {node.rack for node in chosen if _takes_runs_after_dump(node)}
+        added = []
+        if len(racks) <= self.replica_count:
+            nodes = filter(_takes_runs_after_dump, self._working_nodes)
+            for node in sorted(nodes, key=lambda node: (node.latency_class, loads[node.name])):
+                if node.rack not in racks and len(racks) <= self.replica_count:
+                    racks.add(node.rack)
+                    added.append(node)
+        return added
 
     def _include_local_node(self, nodeset: Nodeset, loads: Counter[str], writer_server: str) -> Nodeset:
         """Replace a spare node with a node of `writer_server`, unless that lowers the rating of `nodeset`.
@@ -137,6 +157,7 @@ class NodesetSelector:
                 min(len({node.rack for node in working}), self.replica_count),
                 *self._count_fast_domains(staying),
                 *(min(len(domains), self._size) for domains in domain_sets),
+                min(len({node.rack for node in staying if _takes_runs_after_dump(node)}), self.replica_count + 1),
                 -sum(node.is_draining for node in nodes),
                 not has_needless_node,
             )
