@@ -17,9 +17,6 @@ the fastest requested slot. A lender with hardly any spare bandwidth can still n
 
 ## Related faults that remain
 
-- `restart cluster` with a loan left slots without capacity for up to 7 s. In one later trial on `two-cells`, that recurred for 1.3 s. The
-  restart first moves a rack's slots, a move never borrows, and the owners then restart with their slots.
-  `test_move_before_a_rolling_restart_uses_the_room_of_another_cell` is expected to fail.
 - After a row's loss, five full disks and controller faults, one dump lost 19 slot-s as `storage_full` beside the lender's empty disks. One
   trial on `two-cells` without the controller faults lost nothing, although `slots_storage_full` lasted for 5 s after the loan. The cause
   is not established.

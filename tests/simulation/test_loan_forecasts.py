@@ -1,7 +1,6 @@
 """A loan must give the borrower room that its slots can really use, in one step."""
 
 import asyncio
-import contextlib
 from functools import partial
 
 import pytest
@@ -11,7 +10,6 @@ from runctl.etcd.keys import EVENTS
 from runctl.model.cells import CellSpec
 from runctl.model.slot_ranges import compress_slots
 from runctl.protocol.queries import MoveSlots
-from runctl.transport.errors import RefusedError
 from tests.simulation.faults import cut_links
 from tests.simulation.lending import divide_into_cells, power_off_servers, read_owner_servers, run_lending_script
 from tests.simulation.scenario import wait_until_capturing
@@ -74,17 +72,11 @@ def test_standbys_that_cannot_save_do_not_replace_each_other_at_every_commit():
     run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (4, 5)))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="`restart cluster` borrows no room for a full cell, whose slots then have no owner during a restart",
-)
 def test_move_before_a_rolling_restart_uses_the_room_of_another_cell():
     async def play_script(cluster, operator):
         slot = read_owner_servers(cluster).index("r00")
-        with contextlib.suppress(RefusedError):
-            await operator.controller.call(MoveSlots([slot], None, "operator", excluded_servers=["r00", "r10"]))
+        await operator.controller.call(MoveSlots([slot], None, "operator", excluded_servers=["r00", "r10"]), 5.0)
         await asyncio.sleep(5)
-        assert "r00" not in read_owner_servers(cluster)
+        assert read_owner_servers(cluster)[slot] in ("r11", "r12")
 
     run_lending_script(play_script)

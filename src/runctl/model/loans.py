@@ -39,6 +39,7 @@ class Borrower(Struct, frozen=True, omit_defaults=True):
     # Storage nodes of other cells that may take this cell's new data. Their own cells go on using them.
     storage_nodes: tuple[str, ...] = ()
     # Those of `unplaced_slots` whose owners run but cannot save them, and the servers that recently had such a fault.
+    # Before a rolling restart, also the slots that must move, and the servers that are about to restart.
     blocked_slots: tuple[SlotId, ...] = ()
     blocked_servers: tuple[str, ...] = ()
 

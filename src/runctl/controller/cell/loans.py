@@ -152,7 +152,9 @@ class LoanReconciler:
         for node, process in processes.items():
             process.is_available &= node not in removed_nodes
             for load in list_included_loads(process.slot_loads):
-                if load.slot in blocked_slots and process.server in blocked_servers:
+                if load.slot in self._leases.moving_slots:
+                    loads[load.slot] = capacity.build_load(load.slot, self._leases.moving_slots[load.slot])
+                elif load.slot in blocked_slots and process.server in blocked_servers:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=blocked_servers)
                 elif not process.is_available or load.slot in loads:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=(process.server,))
@@ -170,7 +172,7 @@ class LoanReconciler:
     def _has_displaced_slots(self) -> bool:
         processes = self._leases.get_planner().capacity.ledger.processes.values()
         has_failed_owner = any(process.slot_loads and not process.is_available for process in processes)
-        return has_failed_owner or bool(self._leases.unserved_slots)
+        return has_failed_owner or bool(self._leases.unserved_slots or self._leases.moving_slots)
 
     def _needs_storage(self) -> bool:
         """A controller that hears no writer may be the one that is cut off, which borrowed disks would only hide."""
@@ -214,14 +216,16 @@ class LoanReconciler:
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
         returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
         shares = borrower.shares | {node: share for node, share in used_shares.items() if node in returned}
-        blocked_slots = tuple(sorted(self._get_blocked_slots().intersection(forecast.unplaced_slots)))
+        excluded_servers = dict.fromkeys(self._get_blocked_slots(), self._leases.list_blocked_servers())
+        excluded_servers |= self._leases.moving_slots
+        blocked_slots = tuple(slot for slot in forecast.unplaced_slots if slot in excluded_servers)
         return Borrower(
             unplaced_slots=forecast.unplaced_slots,
             storage_racks=self._build_storage_request(storage_nodes),
             shares={node: share for node, share in shares.items() if share.slot_count},
             storage_nodes=tuple(node for node in borrower.storage_nodes if node not in returned),
             blocked_slots=blocked_slots,
-            blocked_servers=self._leases.list_blocked_servers() if blocked_slots else (),
+            blocked_servers=tuple(sorted({server for slot in blocked_slots for server in excluded_servers[slot]})),
         )
 
     def _measure_use(self, process: Candidate | None) -> CapacityShare:

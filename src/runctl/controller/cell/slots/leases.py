@@ -121,6 +121,8 @@ class LeaseReconciler:
         self.unreserved_slots: set[SlotId] = set()
         # The slots that wait for a new owner, or none of whose writers works. Another cell may lend them capacity.
         self.unserved_slots: set[SlotId] = set()
+        # The slots that a move waits to find room for, each with the servers that it must not go to.
+        self.moving_slots: dict[SlotId, tuple[str, ...]] = {}
         # A writer is blocked if it reports a fault of a front-end or of storage that the controller finds working.
         # These are the slots whose owners are blocked, and when each server last had a blocked writer.
         self.blocked_owner_slots: set[SlotId] = set()

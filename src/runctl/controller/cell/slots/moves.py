@@ -1,9 +1,10 @@
 """The operators' `move` and `rebalance`."""
 
 import asyncio
-from collections.abc import Mapping
+import contextlib
+from collections.abc import Iterable, Mapping
 
-from runctl.capacity.placement import place_slots, plan_rebalance
+from runctl.capacity.placement import SlotLoad, place_slots, plan_rebalance
 from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.command_guard import check_command_unfinished, record_command_failure
@@ -14,6 +15,9 @@ from runctl.model.identifiers import SlotId
 from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList, SlotOrigin
 from runctl.transport.connection import INTERNAL_ERROR, Connection, Router
 from runctl.transport.errors import RefusedError
+
+# A loan takes about 1 s. The rolling restart waits 5 s for the whole move.
+LOAN_TIMEOUT_S = 3.0
 
 
 class MoveService:
@@ -35,6 +39,8 @@ class MoveService:
 
     async def _move_slots(self, _: Connection, request: MoveSlots) -> SlotMoveList:
         async with self._lock:
+            if request.excluded_servers and len(self._membership.cluster_spec.cells) > 1:
+                await self._borrow_room(request)
             command = await check_command_unfinished(self._store.etcd, request.command_key)
             finished_moves = self._find_finished_moves(request)
             try:
@@ -61,21 +67,36 @@ class MoveService:
             raise RefusedError(
                 f"server {target} is not cabled to the front-end of slots {format_slots(uncabled_slots)}"
             )
-        planner = self._leases.get_planner()
-        sources = {slot: self._find_server(slot) for slot in request.slots if slot not in finished_moves}
-        loads = [
-            planner.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
-            for slot, source in sources.items()
-            if target is None or source != target
-        ]
-        candidates = [
-            process for process in planner.capacity.ledger.list_candidates() if target in (None, process.server)
-        ]
-        placement = place_slots(loads, candidates)
+        loads = self._build_loads(request, [slot for slot in request.slots if slot not in finished_moves])
+        placement = self._place_loads(loads, target)
         if unplaced := [load.slot for load in loads if load.slot not in placement]:
             subject = f"server {target} is down, is draining or has no" if target else "no other server has"
             raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
         return placement
+
+    def _build_loads(self, request: MoveSlots, slots: Iterable[SlotId]) -> list[SlotLoad]:
+        planner, sources = self._leases.get_planner(), {slot: self._find_server(slot) for slot in slots}
+        return [
+            planner.build_load(slot, (*filter(None, [source]), *request.excluded_servers))
+            for slot, source in sources.items()
+            if request.target_server is None or source != request.target_server
+        ]
+
+    def _place_loads(self, loads: list[SlotLoad], target_server: str | None) -> dict[SlotId, str]:
+        candidates = self._leases.get_planner().capacity.ledger.list_candidates()
+        return place_slots(loads, [process for process in candidates if target_server in (None, process.server)])
+
+    async def _borrow_room(self, request: MoveSlots) -> None:
+        """Wait until the slots fit outside `excluded_servers`, which are about to restart, or for LOAN_TIMEOUT_S."""
+        loads = self._build_loads(request, filter(self._membership.spec.slots_by_id.__contains__, request.slots))
+        self._leases.moving_slots = {load.slot: load.excluded_servers for load in loads}
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(LOAN_TIMEOUT_S):
+                    while len(self._place_loads(loads, request.target_server)) < len(loads):
+                        await asyncio.sleep(self._membership.timing.heartbeat_interval_s)
+        finally:
+            self._leases.moving_slots = {}
 
     def _list_superseded_origins(self, request: MoveSlots) -> list[SlotOrigin]:
         origins = (origin for origin in request.origins if origin.slot in self._membership.spec.slots_by_id)
