@@ -202,12 +202,12 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exempti
 
 
 def run_random_seed(seed, **options):
-    """A third of the seeds archive and trim their logs, 3 in 7 have several cells, and 2 in 1,000 have 300 slots."""
+    """A third of the seeds archive and trim their logs, 3 in 7 have several cells, and 4 in 1,000 have 300 slots."""
 
     def edit_spec(spec):
         spec = replace(spec, archive=ArchiveSpec(file_duration_s=1.0)) if seed % 3 == 0 else spec
-        cell_count = CELL_COUNTS[seed % len(CELL_COUNTS)]
-        if seed % 1000 in (996, 997):
+        cell_count = 1 if seed % 1000 in (996, 997) else CELL_COUNTS[seed % len(CELL_COUNTS)]
+        if seed % 1000 >= 996:
             spec = scale_spec(spec, LARGE_SLOT_COUNT // cell_count, LARGE_SLOT_COUNT // cell_count * 2 // 3)
         return replicate_cell(spec, cell_count)
 

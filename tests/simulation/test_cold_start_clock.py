@@ -9,6 +9,7 @@ from runctl.controller.process import Controller
 from runctl.frontend.clock import ProcessClock
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_seconds
 from runctl.protocol.clock import GetClusterTime
 from runctl.protocol.queries import GetSlots
 from tests.simulation.faults import lose_all_power
@@ -79,5 +80,7 @@ def test_writers_that_start_while_the_frontend_is_wrong_recover_although_control
         await asyncio.sleep(5 + recovery_limit_s)
         slots = (await operator.controller.call(GetSlots())).slots
         assert [slot.state for slot in slots] == ["capturing"] * len(slots)
+        saved_tick = min(max(slot.saved_ticks.values()) for slot in slots[1:])
+        assert to_seconds(cluster.get_present_tick() - saved_tick) < 1
 
     run_health_script(play_script)
