@@ -10,9 +10,9 @@ then took over, and the work of a new term made its own heartbeats late.
 
 **Fix:** A standby that has been starved for a second waits 5 s longer for an active controller that last claimed its term and
 said that it was starved too. A reported exit, a restart and a resignation are not delayed. With 0.3 to 0.8% of a core, no term
-then changed between 10 and 45 s, and a failover finished. Two things remain. At 1%, a standby seems healthy again after 30 s, and
-is given the term once to find out. And neither `lab` nor `large` was run again, so it is not established whether only one
-machine's cores keep `large` from confirming a run.
+then changed between 10 and 45 s, and a failover finished. Neither `lab` nor `large` was run again, so it is not established
+whether only one machine's cores keep `large` from confirming a run. The term still moved every 30 s until standbys
+[measured their share](bug-standby-cpu-share-is-guessed.md).
 
 **Test:**
 `tests/simulation/test_starved_controller.py::test_starved_standbys_do_not_depose_a_controller_whose_heartbeats_are_late`

@@ -77,3 +77,31 @@ def test_starved_standbys_do_not_depose_a_controller_whose_heartbeats_are_late(c
                 assert cluster.read_terms() == terms
 
     run_health_script(play_script, edit_spec=use_two_cells)
+
+
+def test_term_is_not_passed_around_among_standbys_that_fit_under_the_limit():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        for _ in control_faults.limit_all_controllers(cluster, cpu_share=0.01):
+            # Until a controller has said that it is starved, its late heartbeats look like a failure.
+            await asyncio.sleep(10)
+            terms = cluster.read_terms()
+            await asyncio.sleep(70)
+            assert cluster.read_terms() == terms
+
+    run_health_script(play_script, edit_spec=use_two_cells)
+
+
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_standby_that_was_starved_earlier_takes_over(cell):
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        for _ in starve_every_controller(cluster):
+            await asyncio.sleep(3)
+        await asyncio.sleep(8)
+        name = cluster.read_term(cell).node
+        for _ in stop_periodically(cluster, [name]):
+            await asyncio.sleep(TAKEOVER_LIMIT_S)
+            assert cluster.read_term(cell).node != name
+
+    run_health_script(play_script)

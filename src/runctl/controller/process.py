@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat, has_healthy_successor
 from runctl.controller.rollback_detector import RollbackDetector
 from runctl.controller.servers.membership import Member, Membership
-from runctl.controller.starvation import StarvationDetector
+from runctl.controller.starvation import PROBE_INTERVAL_S, StarvationDetector
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import get_term_entry
 from runctl.etcd.keys import DIRECTIVES, SHARED_KEYS, SPEC, TERM, TermRecord, find_key_slot
@@ -101,6 +101,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
                 group.create_task(self._clock.run())
                 group.create_task(self._run_background_tasks())
                 group.create_task(self._check_store())
+                group.create_task(self._probe_cpu_share())
                 group.create_task(self._observe_heartbeats(datagrams))
                 while True:
                     await self._serve_term(await self._acquire_term())
@@ -208,6 +209,22 @@ class Controller(Router, ABC, Generic[DetectorT]):
         self._membership.visibility.is_starved = self._starvation.is_starved
         if self._starvation.is_starved and not was_starved:
             logger.warning("this controller is starved of CPU time, and leaves the term to any that is not")
+
+    async def _probe_cpu_share(self) -> None:
+        while True:
+            await self._checked.wait_until(self._needs_cpu_probe)
+            await self._starvation.probe_cpu_share(self._node.read_cpu_time)
+            await asyncio.sleep(PROBE_INTERVAL_S)
+
+    def _needs_cpu_probe(self) -> bool:
+        """A standby probes as soon as the active controller is starved, which is before it would take over."""
+        if self._starvation.was_recently_starved:
+            return not self._starvation.is_starved
+        record = self._terms.values.get(self._term_key)
+        return any(
+            peer.heartbeat.was_recently_starved and record and peer.heartbeat.node == record.node
+            for peer in self._list_peer_reports()
+        )
 
     def _should_yield_term(self) -> bool:
         """An active controller yields by ceasing to claim its term, and works on until a standby has taken over."""
