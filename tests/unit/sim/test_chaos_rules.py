@@ -5,6 +5,7 @@ from itertools import permutations
 import pytest
 
 from runctl.api.schemas.runs import GapInfo
+from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.bench.chaos.monitor import Execution, ObservedMove
 from runctl.sim.bench.chaos.resources import Usage, iterate_trends
@@ -16,6 +17,7 @@ from runctl.sim.profiles import build_profile
 from runctl.sim.validation import validate_document
 
 SPECS = {name: validate_document(build_profile(name))[0] for name in ("small", "lab")}
+TWO_CELL_SPEC = validate_document(build_profile("two-cells"))[0]
 KINDS = [*FaultKind, *CompoundFault, *OperatorCommand]
 RACK_READOUTS = "readout-r1-s1-0 readout-r1-s2-0 readout-r1-s3-0"
 
@@ -86,6 +88,32 @@ def test_control_outage_postpones_only_the_move_of_a_restarted_owner(kind, node,
     outage = Execution(Action(CompoundFault.CONTROL_OUTAGE, "pause/etcd", Impact(stops_control=True)), 101, 113)
     move = ObservedMove(0, "r1-s1", move_time, move_time + 0.2)
     assert fault.explains_move(move, SPECS["small"], [fault, outage]) == expected
+
+
+@pytest.mark.parametrize(("cell", "expected"), [(0, True), (1, False), (None, False)])
+def test_only_an_outage_of_the_slots_own_controllers_postpones_its_move(cell, expected):
+    fault = Execution(Action(FaultKind.POWER_LOSS, "server/r1-s1", Impact(frozenset(["readout-r1-s1-0"]))), 100, 102)
+    target = "pause/" + ",".join(node.name for node in TWO_CELL_SPEC.list_controllers(cell))
+    outage = Execution(Action(CompoundFault.GROUP_OUTAGE, target, Impact(stops_control=True)), 101, 113)
+    assert fault.explains_move(ObservedMove(0, "r1-s1", 122, 122.2), TWO_CELL_SPEC, [fault, outage]) == expected
+
+
+@pytest.mark.parametrize("kind", [NodeKind.READOUT, NodeKind.STORAGE])
+def test_cell_may_be_exhausted_only_while_it_can_borrow(kind):
+    names = [node.name for node in TWO_CELL_SPEC.list_nodes(kind) if TWO_CELL_SPEC.find_node_cell(node) == 0]
+    exhaustion, outage = Impact(frozenset(names[1:])), Impact(stops_control=True)
+    assert list(iterate_exceeded_limits(TWO_CELL_SPEC, Impact(), exhaustion)) == []
+    for first, second in permutations([exhaustion, outage]):
+        assert list(iterate_exceeded_limits(TWO_CELL_SPEC, first, second)) == ["standbys"]
+
+
+def test_9_of_13_control_outages_are_total():
+    scheduler = Scheduler(TWO_CELL_SPEC, random.Random(1), [CompoundFault.CONTROL_OUTAGE, FaultKind.NETWORK_PARTITION])
+    leaders = [TWO_CELL_SPEC.list_controllers(cell)[0].name for cell in (None, 0, 1)]
+    actions = [scheduler.draw_action(Impact(), leaders, []) for _ in range(2000)]
+    targets = [action.target for action in actions if action and action.impact.stops_control]
+    total_count = sum(not target.startswith("slow-cpu") and "-" not in target.partition("/")[2] for target in targets)
+    assert total_count / len(targets) == pytest.approx(9 / 13, abs=0.05)
 
 
 def draw_actions(spec, seed):

@@ -1,15 +1,18 @@
 """Guards the failover timers: stalls, short partitions and packet loss must move no slot and duplicate little."""
 
 import math
+import re
 import time
 from datetime import UTC, datetime
 
+from runctl.agent.output import get_output_path, list_rotated_paths
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.bench.experiment import Experiment, start_experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
 from runctl.sim.bench.stalls import Stall, inject_stalls
 from runctl.sim.bench.trial import Metrics, TrialSettings, conclude_trial
+from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.faults import ALL_SERVERS, FaultKind
 
 MAX_DUPLICATE_FRACTION = 0.05
@@ -54,12 +57,26 @@ def _describe_first_moves(experiment: Experiment, start_time: datetime, stalls: 
     return descriptions
 
 
+def _sum_terms(cluster: SimulatedCluster) -> int:
+    """Add the highest terms that the run controllers and each cell's have logged. Status has only the first."""
+    term_sum = 0
+    for cell in (None, *cluster.spec.cell_ids):
+        outputs = [
+            path.read_bytes()
+            for node in cluster.spec.list_controllers(cell)
+            for path in list_rotated_paths(get_output_path(cluster.get_server_directory(node.server.name), node.name))
+            if path.exists()
+        ]
+        term_sum += max(map(int, re.findall(rb"became the active controller with term=(\d+)", b"\n".join(outputs))))
+    return term_sum
+
+
 def run_noise_trial(settings: TrialSettings) -> Metrics:
     retained_s = min(settings.duration_s, 2 * MAX_ROUND_S)
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=retained_s) as experiment:
         cluster, extremes = experiment.cluster, Extremes()
         start_time = datetime.now(UTC)
-        slots, initial_term = experiment.get_slots(), experiment.client.get_status().term
+        slots, initial_term_sum = experiment.get_slots(), _sum_terms(cluster)
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
             cluster.inject_fault(FaultKind.PACKET_LOSS, ALL_SERVERS, loss_percent=PACKET_LOSS_PERCENT)
@@ -68,7 +85,6 @@ def run_noise_trial(settings: TrialSettings) -> Metrics:
         cluster.restore(ALL_SERVERS)
         experiment.stop_run()
         metrics = conclude_trial(experiment, extremes.add_saves(experiment.read_remaining_saves()), pollers, slots)
-        final_term = experiment.client.get_status().term
         if (fraction := metrics["duplicate_fraction"]) > MAX_DUPLICATE_FRACTION:
             metrics["violations"].append(f"duplicate_fraction={fraction:.3f} exceeds {MAX_DUPLICATE_FRACTION}")
         return metrics | {
@@ -78,5 +94,5 @@ def run_noise_trial(settings: TrialSettings) -> Metrics:
             "longest_stall_s": max((stall.duration_s for stall in stalls), default=0.0),
             "rack_partition_count": sum(stall.target.startswith("rack/") for stall in stalls),
             "first_move_events": _describe_first_moves(experiment, start_time, stalls),
-            "controller_changes": final_term - initial_term if final_term and initial_term else None,
+            "controller_changes": _sum_terms(cluster) - initial_term_sum,
         }

@@ -28,7 +28,7 @@ def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[Ackno
     try:
         if isinstance(action.kind, FaultKind):
             _inject_fault(cluster, action)
-        elif action.kind is CompoundFault.CONTROL_OUTAGE:
+        elif isinstance(action.kind, CompoundFault):
             _stop_control_plane(cluster, action)
         elif action.kind is OperatorCommand.ALERT:
             alerts.append(_send_alert(cluster))

@@ -11,7 +11,7 @@ from runctl.api.errors import UnavailableError
 from runctl.api.schemas.runs import GapInfo
 from runctl.api.schemas.slots import SlotInfo
 from runctl.model.gaps import GapReason
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, SlotId
 from runctl.model.names import parse_slots
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import to_seconds
@@ -88,7 +88,8 @@ class Execution:
         nodes = [spec.nodes_by_name[name] for name in action.impact.unavailable_nodes]
         kinds_on_server = {node.kind for node in nodes if node.server.name == move.server}
         if action.kind in RESTARTING_KINDS and NodeKind.READOUT in kinds_on_server:
-            for outage in (execution for execution in executions if execution.action.impact.stops_control):
+            cell = spec.cells_by_slot[SlotId(move.slot)]
+            for outage in (execution for execution in executions if execution.action.stops_cell_control(spec, cell)):
                 delay_s -= max(0.0, min(outage.end_time, move.start_time) - max(outage.start_time, self.end_time))
         if move.end_time < self.start_time or delay_s > MAX_MOVE_DELAY_S:
             return False

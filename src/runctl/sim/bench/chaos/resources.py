@@ -63,7 +63,7 @@ class ResourceSampler:
                     usage = Usage(process.memory_info().rss, file_count)
                     # A paused process opens nothing, but cannot close the connections that its peers have given up.
                     if process.status() == psutil.STATUS_STOPPED and entry in self.samples:
-                        usage = self.samples[entry][-1]
+                        usage = usage._replace(open_file_count=self.samples[entry][-1].open_file_count)
                     # A process that is exiting has released both.
                     if all(usage):
                         self.samples[entry].append(usage)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum
 
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import CellId, NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec
 from runctl.sim.bench.chaos.tolerance import DATA_KINDS, Impact, combine_impacts, iterate_exceeded_limits
 from runctl.sim.faults import (
@@ -40,6 +40,8 @@ class OperatorCommand(StrEnum):
 
 class CompoundFault(StrEnum):
     CONTROL_OUTAGE = "control-outage"
+    # Of the run controllers, or of one cell's.
+    GROUP_OUTAGE = "group-outage"
 
 
 ActionKind = FaultKind | CompoundFault | OperatorCommand
@@ -87,6 +89,11 @@ class Action:
     def is_fault(self) -> bool:
         return not isinstance(self.kind, OperatorCommand) and self.kind is not FaultKind.SNAPSHOT_DISK
 
+    def stops_cell_control(self, spec: ClusterSpec, cell: CellId) -> bool:
+        """An outage of the run controllers, or of another cell's controllers, delays no lease of `cell`."""
+        node = spec.nodes_by_name.get(self.target.partition("/")[2].split(",")[0])
+        return self.impact.stops_control and (node is None or node.controlled_cell == cell)
+
     def __str__(self) -> str:
         options = {**self.options, **({"duration_s": self.duration_s} if self.duration_s else {})}
         return " ".join([self.kind, self.target, *(f"{name}={value}" for name, value in options.items())])
@@ -110,9 +117,7 @@ class Scheduler:
         if len(set(self._pending_kinds)) <= len(self._kinds) // 4:
             self._pending_kinds += self._generator.sample(self._kinds, len(self._kinds))
         # Once a control outage is next, the other actions keep to its limits, or else it would never be allowed.
-        reserved = combine_impacts(
-            current, Impact(stops_control=self._pending_kinds[0] is CompoundFault.CONTROL_OUTAGE)
-        )
+        reserved = combine_impacts(current, Impact(stops_control=isinstance(self._pending_kinds[0], CompoundFault)))
         for kind in dict.fromkeys(self._pending_kinds):
             if current.stops_control and not (isinstance(kind, FaultKind) or kind is OperatorCommand.ALERT):
                 continue
@@ -151,10 +156,12 @@ class Scheduler:
                 targets = [
                     f"{method}/{roles}" for method in methods for roles in ("controller", "etcd", "controller,etcd")
                 ]
-                group = ",".join(node.name for node in spec.list_controllers(generator.choice([None, *spec.cell_ids])))
-                targets += [f"{method}/{group}" for method in (FaultKind.PAUSE, FaultKind.KILL)] * 3
                 active_nodes = [name for name in leader_nodes if spec.nodes_by_name[name].kind is NodeKind.CONTROLLER]
-                targets += [f"{FaultKind.SLOW_CPU}/{name}" for name in (NodeKind.CONTROLLER, *active_nodes)] * 2
+                starved_names = NodeKind.CONTROLLER, *generator.sample(active_nodes, min(1, len(active_nodes)))
+                targets += [f"{FaultKind.SLOW_CPU}/{name}" for name in starved_names] * 2
+            case "group":
+                group = ",".join(node.name for node in spec.list_controllers(generator.choice([None, *spec.cell_ids])))
+                targets = [f"{method}/{group}" for method in (FaultKind.PAUSE, FaultKind.KILL)]
             case "first-rack":
                 targets = [f"rack/{spec.servers[0].rack}"]
             case "snapshot":
@@ -187,7 +194,7 @@ class Scheduler:
             frozenset(node.name for node in nodes if not keeps_service),
             frozenset(node.name for node in nodes if damages_data and node.kind in DATA_KINDS),
             affects_frontend=target.startswith("module/") and not keeps_service,
-            stops_control=kind is CompoundFault.CONTROL_OUTAGE,
+            stops_control=isinstance(kind, CompoundFault),
             halted_nodes=frozenset(node.name for node in nodes if stays_down),
         )
         long_fraction = LONG_CONTROL_OUTAGE_FRACTION if impact.stops_control else LONG_FAULT_FRACTION
@@ -260,6 +267,8 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
             return ("process", "process", "server", "rack")
         case CompoundFault.CONTROL_OUTAGE:
             return ("control",)
+        case CompoundFault.GROUP_OUTAGE:
+            return ("group",)
         case OperatorCommand.EXCLUDE | OperatorCommand.MOVE:
             return ("slots",)
         case OperatorCommand.ALERT | OperatorCommand.REBALANCE:

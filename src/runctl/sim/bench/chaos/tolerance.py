@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from runctl.model.identifiers import CellId, NodeKind
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, compute_quorum
 
 # Their disks hold the only copies of the data. An etcd member gets a new copy from the quorum at every start.
@@ -79,18 +79,14 @@ def _are_sufficient(spec: ClusterSpec, kind: NodeKind, nodes: list[NodeSpec]) ->
             return {node.controlled_cell for node in nodes} == {None, *spec.cell_ids}
         case NodeKind.API:
             return bool(nodes)
-        case NodeKind.STORAGE | NodeKind.READOUT:
-            return all(_are_sufficient_for_cell(spec, cell, kind, nodes) for cell in spec.cell_ids)
+        # A cell that has too few of these borrows them. Loans need controllers, which the limit "standbys" ensures.
+        case NodeKind.STORAGE:
+            return _count_copy_domains(nodes) >= spec.replica_count
+        case NodeKind.READOUT:
+            capacity = sum(node.server.slot_capacity // node.server.readout_process_count for node in nodes)
+            return capacity >= len(spec.slots)
         case _:
             return True
-
-
-def _are_sufficient_for_cell(spec: ClusterSpec, cell: CellId, kind: NodeKind, nodes: list[NodeSpec]) -> bool:
-    cell_nodes = [node for node in nodes if spec.find_node_cell(node) == cell]
-    if kind is NodeKind.STORAGE:
-        return _count_copy_domains(cell_nodes) >= spec.replica_count
-    capacity = sum(node.server.slot_capacity // node.server.readout_process_count for node in cell_nodes)
-    return capacity >= sum(spec.cells_by_slot[slot] == cell for slot in spec.slots_by_id)
 
 
 def _count_copy_domains(nodes: Iterable[NodeSpec]) -> int:
