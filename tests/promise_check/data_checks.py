@@ -242,16 +242,23 @@ def check_epochs(record):
                 yield f"slot={slot} stream={stream} has epoch={epoch} after epoch={earlier_epoch} at tick={tick}"
 
 
+def find_resume_tick(record, fault):
+    """Return the first tick that a run requested after `fault`."""
+    fault_tick = round((fault["time"] + compute_clock_offset(record)) * TICKS_PER_SECOND)
+    logs = [log for run in record["runs"] for log in list_logs(run)[:1]]
+    requested = [row for log in logs for row in log["spans"] + list_losses(log)]
+    return min((max(start, fault_tick) for start, end, _ in requested if end > fault_tick), default=fault_tick)
+
+
 def measure_resume_time(record, fault):
     """Return the seconds until clients had seen every slot save the first tick that a run requested after `fault`.
 
-    It is an upper bound, because it includes the polling interval and the clients' own failover.
+    It is an upper bound, because it includes the polling interval and the clients' own failover. Clients see no
+    progress without a controller, so such a fault has the time of that save from the writers' traces.
     """
-    offset_s = compute_clock_offset(record)
-    fault_tick = round((fault["time"] + offset_s) * TICKS_PER_SECOND)
-    logs = [log for run in record["runs"] for log in list_logs(run)[:1]]
-    requested = [row for log in logs for row in log["spans"] + list_losses(log)]
-    tick = min((max(start, fault_tick) for start, end, _ in requested if end > fault_tick), default=fault_tick)
+    offset_s, tick = compute_clock_offset(record), find_resume_tick(record, fault)
+    if fault.get("hides_progress"):
+        return (fault["save_time"] or math.inf) + offset_s - tick / TICKS_PER_SECOND
     waiting_slots = set(record["slots"])
     for call in list_calls(record, "/slots"):
         if call["end_time"] > fault["time"]:
@@ -261,9 +268,17 @@ def measure_resume_time(record, fault):
     return math.inf
 
 
+def _accompanies_untolerated_fault(record, fault):
+    """Return whether `fault` is the control plane's part of a combination that exceeds the design."""
+    return fault.get("hides_progress") and any(
+        other["time"] < fault["time"] + RESUME_LIMIT_S and fault["time"] < other.get("restore_time", other["time"])
+        for other in record["faults"]
+        if not other["is_tolerated"]
+    )
+
+
 def check_resume_times(record):
-    """Clients see no progress without a controller. Such a fault outlasts the ring, so `check_losses` judges it."""
-    for fault in [fault for fault in record["faults"] if not fault.get("hides_progress")]:
+    for fault in [fault for fault in record["faults"] if not _accompanies_untolerated_fault(record, fault)]:
         if fault["is_tolerated"] and (resume_s := measure_resume_time(record, fault)) > RESUME_LIMIT_S:
             yield f"resume_s={resume_s:.1f} after {fault['name']}, at load_average={fault['load_average']:.0f}"
 

@@ -29,6 +29,21 @@ def read_saves(trace_directory, slots):
     return saves
 
 
+def read_save_times(trace_directory, slots, ticks):
+    """Return for each of `ticks` when all `slots` had saved reduced data beyond it, or None if one never did."""
+    saves = {slot: [] for slot in slots}
+    for path in trace_directory.glob("*.saves"):
+        for save_time, slot, stream_code, _, _, end_tick in SAVE_RECORD.iter_unpack(path.read_bytes()):
+            if stream_code == STREAM_CODES["reduced"]:
+                saves[slot].append((save_time, end_tick))
+
+    def find_save_time(tick):
+        times = [min((time for time, end_tick in rows if end_tick > tick), default=None) for rows in saves.values()]
+        return None if None in times else max(times)
+
+    return list(map(find_save_time, ticks))
+
+
 class LogSaves:
     def __init__(self, record, slot, stream):
         saves = sorted(save[2:] for save in record["saves"] if save[:2] == [slot, stream])

@@ -13,9 +13,9 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 
-from tests.promise_check.data_checks import check_archive_copies
+from tests.promise_check.data_checks import check_archive_copies, find_resume_tick
 from tests.promise_check.data_formats import summarize_file
-from tests.promise_check.follower_epochs import TRACE_DIRECTORY_VARIABLE, read_saves
+from tests.promise_check.follower_epochs import TRACE_DIRECTORY_VARIABLE, read_save_times, read_saves
 from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND, iterate_logs
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
 from tests.promise_check.reply_checks import DETECTION_LIMIT_S
@@ -32,6 +32,9 @@ BACKFILL_S = 1.5
 # If the second alert is sent later than this after the first, its trigger moves too. So its look-back has 2 s of ring
 # headroom, and a slow cluster is not asked for ticks that have left the ring.
 MAX_ALERT_INTERVAL_S = 1.5
+# If that leaves less than this, the alerts have tested no backfill. They are sent again, and then the scenario fails.
+MIN_BACKFILL_S = 0.5
+MAX_BACKFILL_ATTEMPT_COUNT = 3
 # Above the 0.5 s at which a takeover starts a spool, and below the 1 s per commit that exceeds the design.
 SLOW_SYNC_DELAY_S = 0.6
 # `lab` captures about 16 GB, which the archivers then write at 50 MB/s.
@@ -82,19 +85,15 @@ class Scenario:
 
     def kill_leaders_before_backfill(self):
         """A new owner, under a new controller, must backfill a range that its predecessor skipped for a drill."""
-        pids = self._list_owner_and_leader_pids()
-        drill = self._start_raw_capture(is_drill=True)
-        self._kill_owner_and_leaders(pids)
-        self._send_earlier_alert(drill)
+        self._request_backfill(is_drill=True, kills_leaders=True)
 
     def pause_owner_during_backfill(self):
-        self._send_earlier_alert(self._start_raw_capture(is_drill=False))
+        self._request_backfill(is_drill=False)
         self.pause_owner()
 
     def fail_replica_rack_during_backfill(self):
         rack = self._find_rack(self._choose_slot()["storage_servers"][0])
-        drill = self._start_raw_capture(is_drill=True)
-        self._send_earlier_alert(drill)
+        drill = self._request_backfill(is_drill=True)
         with self._inject_fault("power-loss", f"rack/{rack}", duration_s=LONG_FAULT_S):
             self._run_command("cancel-drill", drill["number"])
             self._record["cancelled_drills"].append(drill["number"])
@@ -353,10 +352,19 @@ class Scenario:
         """Return by how many seconds an alert that is sent now would exceed MAX_ALERT_INTERVAL_S."""
         return max(0.0, time.monotonic() - self._first_alert_time - MAX_ALERT_INTERVAL_S)
 
-    def _send_earlier_alert(self, dump):
-        trigger_s = int(dump["accepted_tick"]) / TICKS_PER_SECOND - max(0.0, BACKFILL_S - self._measure_alert_delay())
-        trigger_time = datetime.fromtimestamp(trigger_s, UTC)
-        self._send_alert(f"before-{dump['number']}", trigger_time=trigger_time.isoformat())
+    def _request_backfill(self, is_drill, kills_leaders=False):
+        """Send an alert, and then one whose trigger is at least MIN_BACKFILL_S earlier. Return the first one's dump."""
+        for _ in range(MAX_BACKFILL_ATTEMPT_COUNT):
+            pids = self._list_owner_and_leader_pids() if kills_leaders else []
+            dump = self._start_raw_capture(is_drill)
+            if kills_leaders:
+                self._kill_owner_and_leaders(pids)
+            if (backfill_s := BACKFILL_S - self._measure_alert_delay()) >= MIN_BACKFILL_S:
+                trigger_time = datetime.fromtimestamp(int(dump["accepted_tick"]) / TICKS_PER_SECOND - backfill_s, UTC)
+                self._send_alert(f"before-{dump['number']}", trigger_time=trigger_time.isoformat())
+                return dump
+            self.wait_until_healthy()
+        raise ScenarioError(f"backfill_s was below {MIN_BACKFILL_S} in {MAX_BACKFILL_ATTEMPT_COUNT} attempts")
 
     def _list_owner_and_leader_pids(self):
         status = self._client.get_json("/status")
@@ -515,4 +523,9 @@ def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS, 
     finally:
         recorder.run_command("sim", "down")
     record["saves"] = read_saves(directory, {log["slot"] for _, log in iterate_logs(record) if log["fragments"]})
-    return {**record, "calls": recorder.calls, "commands": recorder.commands}
+    record.update(calls=recorder.calls, commands=recorder.commands)
+    if faults := [fault for fault in record["faults"] if fault.get("hides_progress") and not record["errors"]]:
+        ticks = [find_resume_tick(record, fault) for fault in faults]
+        for fault, save_time in zip(faults, read_save_times(directory, record["slots"], ticks), strict=True):
+            fault["save_time"] = save_time
+    return record

@@ -57,6 +57,7 @@ def build_record(path="errors", value=()):
     alarm = {"key": "store_unavailable", "severity": "critical", "state": "active"}
     outage_status = status | {"health": "degraded", "present_tick": None, "conditions": [{"key": alarm["key"]}]}
     fault = {"name": "kill", "request_time": 14, "time": 14, "is_tolerated": True, "load_average": 1}
+    hidden_fields = {"hides_progress": True, "save_time": 22}
     calls = {
         "status": build_call(14.5, "/status", status),
         "alarms": build_call(14.5, "/alarms", [{"severity": "critical", "state": "cleared"}]),
@@ -91,8 +92,8 @@ def build_record(path="errors", value=()):
         "cancelled_drills": [],
         "faults": [
             fault,
-            fault | {"time": 21, "restore_time": 24, "hides_progress": True, "slot_without_writers": 1},
-            fault | {"time": 40, "restore_time": 45, "hides_progress": True, "stops_control_plane": True},
+            fault | {"time": 21, "restore_time": 24, "slot_without_writers": 1} | hidden_fields,
+            fault | {"time": 40, "restore_time": 45, "stops_control_plane": True} | hidden_fields,
         ],
         "checkpoints": [{"slots": build_slots(13), "gaps": []}],
         "capacity_shortages": [{"health": "degraded", "next": 409, "stop": 200, "start": 409}],
@@ -142,6 +143,8 @@ DEFECTS = [
     ("epochs", f"{LOG}.spans.0.2", 2),
     ("epochs", "calls.follow.response.1.fragments", [[11 * SECOND, 12 * SECOND, 0, 16, 99]]),
     ("resume_times", "calls.slots_after.end_time", 24.1),
+    ("resume_times", "faults.1.save_time", 35),
+    ("resume_times", "faults.1.save_time", None),
     ("resume_times", "calls.slots_after.response.1.saved_ticks.reduced", 14 * SECOND),
     ("capacity_shortages", "capacity_shortages.0.start", 200),
     ("capacity_shortages", "capacity_shortages.0.health", "at_risk"),

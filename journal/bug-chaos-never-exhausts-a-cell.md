@@ -1,0 +1,21 @@
+# Chaos and the promise check had become weaker
+
+**Found by:** a model review of the tests' history.
+
+| Weakening | Now |
+|---|---|
+| No fault could exhaust a cell, so chaos never tested a loan. | Capacity is judged for the whole cluster again. During a control outage only one rack may fail, which each cell survives alone. |
+| Outages of one group of controllers took the place of total ones: 9 of 21 instead of 9 of 13. | They are a kind of their own, `group-outage`. |
+| Control outages did not count toward the 10 s in which a fault explains a move. | Kept for a restarted owner: its lease names an ended process, so the move is not of a healthy slot, and nobody can commit it during the outage. The old rule was wrong there. Outages of the run controllers or of another cell count again. |
+| A paused process repeated its last sample. | Only its count of files, since it cannot close a socket. Its memory is measured. |
+| Samples were added after a short schedule. | Kept. Without them such a trial had no verdict on leaks at all. |
+| `noise` counted only the run controllers' terms. | It counts the cells' too. |
+| The promise check's earlier alert asked for no earlier tick once it was 3 s late. | It asks for at least 0.5 s. Otherwise both alerts are sent again, and the third miss fails the scenario. |
+| Faults without a control plane were exempt from P5, because clients see no progress then. | The writers' traces give the time of the save. Only combinations that exceed the design are exempt. |
+
+The exempted stalls of 14 and 16 s had been measured through the API. In a check of 12 steps on `small` (seed 90417), the traces showed that every slot
+resumed within 0.5 s of each of the 14 faults that hid progress.
+
+**Test:** `tests/unit/sim/test_chaos_rules.py`, and the defects of `resume_times` in `tests/promise_check/test_checks.py`.
+
+**Cost:** Twice as many outages in a chaos trial.
