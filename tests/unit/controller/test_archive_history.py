@@ -19,7 +19,7 @@ from tests.support.storage_node import run_in_loop
 from tests.unit.archive.test_transfers import NAME, open_repository, serve_published_file
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
 from tests.unit.controller.test_archive_drain import drain_servers
-from tests.unit.controller.test_archive_recovery import add_copies, start_recovery
+from tests.unit.controller.test_archive_recovery import add_copies, set_file_losses, start_recovery
 
 
 def connect_archiver(view, directory):
@@ -57,6 +57,7 @@ async def test_recovery_catalogues_a_vanished_file_unless_it_was_replaced_or_rel
     assert sorted(surface.catalogue.files) == [FILE.name, "new.hdf5"]
     assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
     add_copies(surface, FILE)
+    set_file_losses(surface, [])
     await recovery.reconcile_catalogue()
     assert surface.list_loss_reasons() == []
 

@@ -3,18 +3,21 @@
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.run.archive.recovery import ArchiveRecovery
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.keys import LOSSES
 from runctl.etcd.store import Transaction
 from runctl.model.archive import ArchiveRebuild
-from runctl.model.gaps import GapReason
+from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import Stream
 from runctl.protocol.archive import CopyState, FileCopy
-from runctl.protocol.archive_history import ReleaseLogPage
+from runctl.protocol.archive_history import FileLosses, ReleaseLogPage
+from runctl.transport.errors import UnreachableError
 from tests.support.storage_node import run_in_loop
-from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
+from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
 
 
 async def start_recovery(surface):
@@ -22,6 +25,10 @@ async def start_recovery(surface):
     surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
     parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
     return ArchiveRecovery(*parts)
+
+
+def set_file_losses(surface, losses):
+    surface.membership.call_member = AsyncMock(return_value=FileLosses(losses))
 
 
 def add_copies(surface, file):
@@ -49,6 +56,7 @@ async def test_entry_of_a_file_that_was_archived_again_records_no_loss():
 async def test_file_that_returns_removes_its_ticks_from_a_loss_without_a_file():
     surface = Surface()
     recovery = await start_recovery(surface)
+    set_file_losses(surface, [])
     await recovery._examine_trimmed_ticks(ArchiveRebuild())
     assert surface.list_loss_reasons() == [GapReason.PENDING]
     add_copies(surface, build_file("middle.hdf5", 40, 60))
@@ -81,3 +89,42 @@ async def test_catalogue_entry_from_a_wrong_manifest_is_corrected_by_a_checked_c
     await surface.report_copies(wrong_file, CopyState.DAMAGED)
     assert await surface.read_stored_files() == [FILE]
     assert surface.list_loss_reasons() == []
+
+
+@pytest.mark.parametrize("is_catalogued", [False, True])
+@run_in_loop
+async def test_returned_file_cancels_a_loss_only_once_its_own_losses_are_indexed(is_catalogued):
+    surface, loss = Surface(), Gap(10, 20, GapReason.FRONTEND_DOWN)
+    recovery = await start_recovery(surface)
+    for view in surface.views:
+        view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
+    await recovery._releases.read_logs()
+    if is_catalogued:
+        await surface.catalogue.commit_files({FILE.name: FILE})
+        await recovery.reconcile_catalogue()
+    await recovery._examine_trimmed_ticks(ArchiveRebuild())
+    add_copies(surface, FILE)
+    surface.membership.call_member = AsyncMock(side_effect=UnreachableError("timeout"))
+    await recovery.reconcile_catalogue()
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+    set_file_losses(surface, [LogGap(0, Stream.RAW, loss)])
+    await recovery.reconcile_catalogue()
+    entries = (await surface.store.etcd.get_range(LOSSES.prefix, LOSSES.prefix_end)).entries
+    assert ([LOSSES.decode(value) for _, value, _ in entries], surface.list_loss_reasons()) == ([loss], [])
+
+
+@run_in_loop
+async def test_older_file_that_returns_cancels_the_loss_of_its_replacement():
+    surface, older_file = await create_surface_with_trimmed_file(), build_file("older.hdf5", 0, 100)
+    parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
+    recovery = ArchiveRecovery(*parts)
+    for view in surface.views:
+        view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
+    await recovery._releases.read_logs()
+    await surface.report_copies(FILE, None, None)
+    await recovery.reconcile_catalogue()
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+    add_copies(surface, older_file)
+    await recovery.reconcile_catalogue()
+    assert surface.list_loss_reasons() == []
+    assert surface.catalogue.locate_tick(0, Stream.RAW, 0)[0] == older_file

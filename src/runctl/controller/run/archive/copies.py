@@ -53,6 +53,8 @@ class CopyReconciler:
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
         self.at_risk_files: list[ArchiveFile] = []
+        # The number of files that this term has catalogued although some of their ticks were trimmed already.
+        self.returned_file_count = 0
         # The published files that stay on their disks, but out of the catalogue while others hold their ticks.
         self._replaced_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
@@ -204,6 +206,7 @@ class CopyReconciler:
             is_replaced = (bool(others) or self.is_partly_trimmed(file)) and not may_be_needed
         if not is_replaced:
             await self._catalogue.commit_files({name: file})
+            self.returned_file_count += has_own_trimmed_ticks
             return
         self._replaced_names.add(name)
         # A published file stays, because the other files may have gap records where it has fragments.

@@ -5,7 +5,7 @@ A damaged copy or a silent archiver proves nothing, so until then they are `pend
 from the loss index, because an intact copy that returns, on a disk that is mounted again, cancels them.
 """
 
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -50,8 +50,11 @@ class ArchiveLossRecorder:
     def __post_init__(self) -> None:
         self._view = self._mirror.get_view(ARCHIVE_LOSSES)
 
-    async def reconcile_losses(self) -> None:
-        """Commit one transaction of changes. Call it after `reconcile_copies`."""
+    async def reconcile_losses(self, restore_losses: Callable[[ArchiveFile], Awaitable[bool]] | None = None) -> None:
+        """Commit one transaction of changes. Call it after `reconcile_copies`.
+
+        A loss is cancelled only once `restore_losses` has indexed the losses that the returned file itself lists.
+        """
         names = {file.name for file in self._copies.underreplicated_files if self._copies.has_no_usable_copy(file)}
         names.update(name for name in self.get_losses() if not name.startswith(UNLISTED_PREFIX))
         changes: dict[str, ArchiveLoss | None] = {}
@@ -61,6 +64,9 @@ class ArchiveLossRecorder:
                 changes[name] = loss
 
         await self._work.run_for_keys(collect_change, sorted(names), WorkPriority.ARCHIVE)
+        for name in [name for name, loss in changes.items() if loss is None]:
+            if restore_losses and not await restore_losses(self._catalogue.files[name]):
+                del changes[name]
         if changes:
             await self.commit_losses(changes)
 

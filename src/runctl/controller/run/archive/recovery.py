@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import collect_log_ranges
-from runctl.controller.run.archive.archivers import ArchiverPool
+from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
@@ -62,6 +62,7 @@ class ArchiveRecovery:
         # The files whose ticks have been removed from the losses without a file.
         self._subtracted_names: set[str] = set()
         self._has_catalogued_files = False
+        self._compared_return_count: int | None = None
 
     @property
     def is_catalogue_complete(self) -> bool:
@@ -92,7 +93,7 @@ class ArchiveRecovery:
         if can_assess_files and self._needs_releases() and read_count >= member_count:
             await self._withdraw_replaced_files()
         if can_assess_files and (self._view.get() is None or read_count == len(current)):
-            await self._losses.reconcile_losses()
+            await self._losses.reconcile_losses(self._restore_returned_losses)
         await self._update_unlisted_losses(have_all_answered=read_count >= member_count)
 
     async def run(self) -> None:
@@ -132,7 +133,10 @@ class ArchiveRecovery:
 
     async def _withdraw_replaced_files(self) -> None:
         """An older catalogue can list a file that has since been withdrawn, and archived under another name."""
-        losses = self._losses.get_losses() if self._view.get() is None else {}
+        # The comparison is expensive, so it is repeated for a lost file only when it can have another result.
+        return_count = self._copies.returned_file_count
+        is_compared = self._view.get() is None and return_count == self._compared_return_count
+        losses = self._losses.get_losses() if is_compared else {}
         files = [
             file
             for file in self._copies.underreplicated_files
@@ -148,6 +152,7 @@ class ArchiveRecovery:
                 replaced.append(file)
             await asyncio.sleep(0)
         await self._commit_states(replaced, FileState.WITHDRAWN)
+        self._compared_return_count = return_count
 
     def _has_no_copy(self, file: ArchiveFile) -> bool:
         return not any(file.name in view.copies for view in self._pool.views.values())
@@ -178,12 +183,12 @@ class ArchiveRecovery:
 
     async def _restore_file_losses(self, ranges_by_log: Mapping[LogId, list[TickRange]]) -> None:
         for file in list(self._catalogue.files.values()):
-            overlaps = (
-                clip_ranges(ranges_by_log.get((slot, stream), ()), start_tick, end_tick)
-                for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges)
-            )
-            if file.state is FileState.STORED and file.name not in self._losses_by_file and any(overlaps):
-                self._losses_by_file[file.name] = await self._read_file_losses(file)
+            is_unread = file.state is FileState.STORED and file.name not in self._losses_by_file
+            if is_unread and _has_overlap(file, ranges_by_log):
+                file_losses = await self._read_file_losses(file, self._pool.list_holders(file))
+                if file_losses is None and file.name not in self._losses.get_losses():
+                    raise UnreachableError(f"no archiver has returned the losses of {file.name}")
+                self._losses_by_file[file.name] = file_losses or []
             await asyncio.sleep(0)
         losses = [loss for losses in self._losses_by_file.values() for loss in losses]
         released = expand_losses([loss for file in self._releases.logged_files.values() for loss in file.losses])
@@ -192,6 +197,19 @@ class ArchiveRecovery:
             for loss in released
             if clip_ranges(ranges_by_log.get((loss.slot, loss.stream), ()), loss.gap.start_tick, loss.gap.end_tick)
         ]
+        await self._index_losses(losses)
+
+    async def _restore_returned_losses(self, file: ArchiveFile) -> bool:
+        """Index the losses of a file that a recovery could not read. Return False if it cannot be read now either."""
+        if file.name in self._catalogue.files and file.state is FileState.STORED:
+            holders = [view for view in self._pool.list_holders(file) if view.is_current]
+            losses = await self._read_file_losses(file, holders)
+        else:
+            losses = list(expand_losses(self._releases.logged_files.get(file.name, file).losses))
+        await self._index_losses(losses or [])
+        return losses is not None
+
+    async def _index_losses(self, losses: list[LogGap]) -> None:
         puts = sorted((await plan_missing_losses(self._store.etcd, losses)).items())
         for index in range(0, len(puts), KEYS_PER_TRANSACTION):
             batch = dict(puts[index : index + KEYS_PER_TRANSACTION])
@@ -199,14 +217,12 @@ class ArchiveRecovery:
             if result.outcome is not Outcome.APPLIED:
                 raise StoreUnavailableError(f"the commit of archived losses has outcome={result.outcome.name}")
 
-    async def _read_file_losses(self, file: ArchiveFile) -> list[LogGap]:
+    async def _read_file_losses(self, file: ArchiveFile, holders: list[ArchiverView]) -> list[LogGap] | None:
         request = ReadFileLosses(file.name)
-        for view in sorted(self._pool.list_holders(file), key=lambda view: (not view.is_current, view.is_slow)):
+        for view in sorted(holders, key=lambda view: (not view.is_current, view.is_slow)):
             with contextlib.suppress(TransportError):
                 return (await self._membership.call_member(view.member.node.name, request, DISK_CALL_TIMEOUT_S)).losses
-        if file.name in self._losses.get_losses():
-            return []
-        raise UnreachableError(f"no archiver has returned the losses of {file.name}")
+        return None
 
     async def _record_unlisted_ticks(self, ranges: list[LogRange]) -> None:
         losses = [StreamRanges(loss.stream, loss.ranges) for loss in self._losses.get_losses().values()]
@@ -221,7 +237,13 @@ class ArchiveRecovery:
         losses = {name: loss for name, loss in self._losses.get_losses().items() if name.startswith(UNLISTED_PREFIX)}
         if not losses:
             return
-        files = [file for file in self._list_archived_files() if file.name not in self._subtracted_names]
+        unlisted = collect_log_ranges(StreamRanges(loss.stream, loss.ranges) for loss in losses.values())
+        files = [
+            file
+            for file in self._list_archived_files()
+            if file.name not in self._subtracted_names
+            and (not _has_overlap(file, unlisted) or await self._restore_returned_losses(file))
+        ]
         for name, loss in losses.items():
             ranges = loss.ranges
             if files:
@@ -250,6 +272,13 @@ class ArchiveRecovery:
     async def _commit_losses(self, changes: dict[str, ArchiveLoss | None]) -> None:
         if changes and not await self._losses.commit_losses(changes):
             raise StoreUnavailableError("etcd did not confirm a change of the archive's losses")
+
+
+def _has_overlap(file: ArchiveFile, ranges_by_log: Mapping[LogId, list[TickRange]]) -> bool:
+    return any(
+        clip_ranges(ranges_by_log.get((slot, stream), ()), start_tick, end_tick)
+        for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges)
+    )
 
 
 def _subtract_files(ranges: Iterable[LogRange], files: Iterable[ArchiveFile | StreamRanges]) -> list[LogRange]:
