@@ -10,8 +10,8 @@ empty. The dump stayed `ring_overrun` after its intact copies had returned.
 **Fix:** Archivers also report manifests without a data file. A recovery catalogues those files, unless releases and other
 files cover all their ticks. A first attempt skipped every file that another overlapped, and failed in one of two trials: the unrequested
 ticks before a dump can be archived during the recovery. Such entries are assessed only once the trims are known.
-Their ticks are then archive losses, which a returning copy cancels. Still open: if the manifests are unavailable
-too, as when every holder is declared lost, the losses are final.
+Their ticks are then archive losses, which a returning copy cancels. Unavailable manifests
+needed [another fix](bug-recovery-loss-outlasts-returned-archive.md).
 
 **Test:** `test_recovery_catalogues_a_vanished_file_unless_it_was_replaced_or_released` and
 `test_vanished_file_stays_catalogued_if_its_first_ticks_were_archived_during_the_recovery`.

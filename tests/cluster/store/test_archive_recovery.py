@@ -42,6 +42,7 @@ def wait_for_new_epochs(cluster, old_epochs):
 
 def release_files_without_copies(client):
     if names := [file.name for file in client.list_files() if not file.copies]:
+        assert not [name for name in names if name.startswith("run000001")], "a released file is listed as lost"
         # The file may have left the catalogue since the listing.
         with contextlib.suppress(ApiError):
             client.release_files("destroyed", names=names)
@@ -78,6 +79,7 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     if are_files_destroyed and are_manifests_kept:
         # As without a rollback, a catalogued file without a copy keeps health `at_risk` until it is given up.
         wait_until(lambda: (run := client.get_run(2)).lost_ticks and not run.pending_ticks, 60)
+        wait_until(lambda: "archive_file_lost" in {alarm.key for alarm in client.list_alarms()})
         wait_until(lambda: release_files_without_copies(client) or client.get_status().health == "healthy", 60)
     wait_for_archive_recovery(cluster)
     first, second = (client.verify_data(DataSelection(run=number)) for number in (1, 2))
@@ -86,8 +88,8 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     assert bool(second.lost_ticks) == bool(client.get_run(2).lost_ticks) == are_files_destroyed
 
 
-def test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses(start_cluster):
-    cluster = start_cluster(overrides={"dump.duration_s": 4, "dump.pretrigger_s": 1})
+def archive_incomplete_dump(cluster):
+    """Return the dump's record and its verification."""
     client = cluster.client
     cluster.inject_fault("frontend-link-down", "module/m1")
     client.send_alert()
@@ -95,9 +97,17 @@ def test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses(start_cl
     dump = wait_for_dump(cluster, 1)
     assert dump.lost_ticks
     wait_until_trimmed(cluster, dump.stop_tick, dump_number=1)
-    epochs, expected = read_epochs(cluster), client.verify_data(DataSelection(dump=1))
+    verification = client.verify_data(DataSelection(dump=1))
     # New writers would capture again whatever is still in the ring.
     time.sleep(cluster.spec.ring_depth_s)
+    return dump, verification
+
+
+def test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses(start_cluster):
+    cluster = start_cluster(overrides={"dump.duration_s": 4, "dump.pretrigger_s": 1})
+    client = cluster.client
+    dump, expected = archive_incomplete_dump(cluster)
+    epochs = read_epochs(cluster)
 
     cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.STORAGE))
     wait_for_new_epochs(cluster, epochs)
@@ -126,17 +136,20 @@ def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(c
     assert verification.ok and verification.fragment_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a dump stays listed as lost after its archivers, declared lost during a recovery, return with it",
-)
+def wait_until_dump_is_restored(client, dump, expected):
+    wait_until(lambda: client.list_files(dump_number=1), 60)
+    wait_until(lambda: client.get_dump(1).lost_ticks == dump.lost_ticks, 20)
+    actual = client.verify_data(DataSelection(dump=1))
+    assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
+
+
 def test_archivers_that_were_declared_lost_in_a_recovery_cancel_the_loss_when_they_return(start_cluster):
     cluster = start_cluster(overrides={"dump.duration_s": 2, "dump.pretrigger_s": 1, "processes": []})
     client = cluster.client
     client.send_alert()
-    wait_until_trimmed(cluster, wait_for_dump(cluster, 1).stop_tick, dump_number=1)
-    epochs = read_epochs(cluster)
+    dump = wait_for_dump(cluster, 1)
+    wait_until_trimmed(cluster, dump.stop_tick, dump_number=1)
+    epochs, expected = read_epochs(cluster), client.verify_data(DataSelection(dump=1))
     # New writers would capture again whatever is still in the ring.
     time.sleep(cluster.spec.ring_depth_s)
 
@@ -145,7 +158,25 @@ def test_archivers_that_were_declared_lost_in_a_recovery_cancel_the_loss_when_th
     wait_for_new_epochs(cluster, epochs)
     repeat_until_accepted(lambda: client.declare_lost("surface-s1"))
     repeat_until_accepted(lambda: client.declare_lost("surface-s2"))
-    wait_until(lambda: client.get_dump(1).lost_ticks, 60)
+    wait_until(lambda: client.get_dump(1).lost_ticks > dump.lost_ticks, 60)
     cluster.restore("site/surface")
-    wait_until(lambda: client.list_files(dump_number=1), 60)
-    wait_until(lambda: not client.get_dump(1).lost_ticks, 20)
+    wait_until_dump_is_restored(client, dump, expected)
+
+
+def test_manifests_that_were_unmounted_in_a_recovery_cancel_all_but_the_real_losses_when_they_return(start_cluster):
+    cluster = start_cluster(overrides={"dump.duration_s": 4, "dump.pretrigger_s": 1, "processes": []})
+    client = cluster.client
+    dump, expected = archive_incomplete_dump(cluster)
+    epochs = read_epochs(cluster)
+
+    cluster.inject_fault("power-loss", "site/surface")
+    directories = {path.parents[1] / "manifests" for path in list_surface_paths(cluster)}
+    unmounted_directories = [directory.rename(directory.with_name("unmounted")) for directory in directories]
+    cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.CONTROLLER, NodeKind.STORAGE))
+    cluster.restore("site/surface")
+    wait_for_new_epochs(cluster, epochs)
+    wait_for_archive_recovery(cluster)
+    assert client.get_dump(1).lost_ticks > dump.lost_ticks
+    for path in [path for directory in unmounted_directories for path in directory.iterdir()]:
+        path.rename(path.parents[1] / "manifests" / path.name)
+    wait_until_dump_is_restored(client, dump, expected)

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from runctl.controller.archive_planning import FilePlanner, LogBacklog, Span, collect_log_ranges
 from runctl.controller.cell.archive_finality import FinalityGate
+from runctl.controller.cell.slots.log_facts import RecoveredRanges
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
@@ -129,11 +130,10 @@ class ArchivePlanner:
                 ranges.append((file_range.start_tick, file_range.end_tick))
         return clip_ranges(merge_ranges(ranges), *ticks)
 
-    def list_recovered_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange] | None:
-        """Return the archived ticks of a log whose trims etcd may have forgotten, or None until they are known."""
+    def list_recovered_ranges(self, slot: SlotId, stream: Stream) -> RecoveredRanges:
         if self._store.mirror.get_view(ARCHIVE_REBUILD).get() is None:
-            return []
-        return self.list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK))
+            return RecoveredRanges(False, [])
+        return RecoveredRanges(True, self.list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)))
 
     async def _wait_for_trims(self, revision: int) -> None:
         """A request omits the files that are trimmed, so with older trims their ticks would seem not to be archived."""

@@ -1,6 +1,7 @@
 """Gathers the inputs of `log.commit` from etcd's mirror, the writers' reports, the schedule and the clock."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.requests import RequestIndex
@@ -17,7 +18,15 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges,
 from runctl.protocol.leases import WORKING_STATES, CaptureState, SlotProgress
 from runctl.protocol.storage import Priority
 
-ArchivedRangeLookup = Callable[[SlotId, Stream], list[TickRange] | None]
+
+class RecoveredRanges(NamedTuple):
+    # Whether the run controller will still compare the trimmed ticks with the archive.
+    is_recovering: bool
+    # The archived ticks of a log whose trims etcd may have forgotten, or None until they are known.
+    ranges: list[TickRange] | None
+
+
+ArchivedRangeLookup = Callable[[SlotId, Stream], RecoveredRanges]
 
 
 def is_rebuilding(record: SlotRecord) -> bool:
@@ -109,7 +118,7 @@ class FactCollector:
             queued_tick=MIN_TICK if self._is_schedule_outdated(record) else queued_tick,
             requestable_tick=self.find_requestable_tick(slot, stream),
             history=clip_ranges(history, MIN_TICK, self._get_past_tick() or MAX_TICK) if history else [],
-            archived=self._list_archived_ranges(slot, stream) if is_rebuilding(record) else [],
+            archived=self._list_archived_ranges(slot, stream).ranges if is_rebuilding(record) else [],
         )
 
     def _is_schedule_outdated(self, record: SlotRecord) -> bool:

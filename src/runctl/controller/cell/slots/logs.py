@@ -31,15 +31,17 @@ from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import StorageNode, list_destroyed_nodes, list_storage_nodes
 from runctl.controller.work_queue import WorkPriority
 from runctl.etcd.store import Outcome
-from runctl.log.commit import MAX_CHANGE_COUNT, SlotDecision, decide_slot
+from runctl.log.commit import MAX_CHANGE_COUNT, LogFacts, SlotDecision, decide_slot
+from runctl.log.forgotten_trims import trim_unexplained_losses
 from runctl.model.blocks import LogRange
 from runctl.model.directives import Directives
 from runctl.model.extents import Extent, StorageReplica
+from runctl.model.gaps import GapReason
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import NodeKind, SlotId, Stream
 from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.schedule import Schedule
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, intersect_ranges, to_seconds
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, intersect_ranges, subtract_ranges, to_seconds
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.storage import CopyRanges, Priority
@@ -72,6 +74,7 @@ class LogReconciler:
         self._membership = membership
         self._work = work = progress.work
         self._get_directives = get_directives
+        self._list_archived_ranges = list_archived_ranges
         self._fences = FenceSender(
             membership, work, partial(self._queue_checks, priority=WorkPriority.FENCES), get_directives
         )
@@ -228,6 +231,8 @@ class LogReconciler:
         is_deferred = is_rebuilding(record) and self._fences.is_collecting_answers(slot, lost_nodes)
         answers = {} if is_deferred else self._fences.get_answers(slot)
         decision = decide_slot(record, logs, answers, lost_nodes, self._membership.spec.replica_count)
+        for stream in list(decision.losses) if is_rebuilding(record) else ():
+            self._trim_unexplained_losses(record, stream, logs[stream], decision)
         self._start_fence_or_copies(decision)
         # The fence's answers will need a commit in a few milliseconds, which includes the reported extents too.
         expects_answer = self._fences.is_awaiting_answer(slot, self._membership.timing.progress_interval_s)
@@ -237,6 +242,19 @@ class LogReconciler:
         if decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks:
             commit = table.commit_change(decision.record, decision.extents, decision.losses, decision.trimmed_ticks)
             commit.add_done_callback(partial(self._finish_commit, decision))
+
+    def _trim_unexplained_losses(
+        self, old: SlotRecord, stream: Stream, facts: LogFacts, decision: SlotDecision
+    ) -> None:
+        """Only a log's own loss raises an alarm, so those that would raise one stay unless an archiver is lost."""
+        if not self._list_archived_ranges(old.slot, stream).is_recovering:
+            return
+        ranges, reasons = facts.requested, [GapReason.RING_OVERRUN, GapReason.STORAGE_LOST]
+        if not any(node.startswith(f"{NodeKind.ARCHIVER}-") for node in self._get_directives().lost_nodes):
+            # The ticks of settled runs and dumps.
+            ranges = subtract_ranges(facts.history, self._requests.list_ranges(old.slot, stream))
+            reasons = [GapReason.RING_OVERRUN]
+        trim_unexplained_losses(decision, stream, facts, old.logs[stream].final_tick, ranges, reasons)
 
     def _finish_commit(self, decision: SlotDecision, commit: asyncio.Future[Outcome]) -> None:
         slot = decision.record.slot
