@@ -274,3 +274,16 @@ class CheckArchived(Request[Done], kw_only=True):
     stop_tick: Tick
     trims_revision: int
     catalogued: list[StreamRanges]
+
+
+class RestoredLogs(Message):
+    trims_revision: int
+
+
+class RestoreRemovedLogs(Request[RestoredLogs]):
+    """Recreate the logs of slots that have left the configuration, and of which only the archive knows.
+
+    Each is final and trimmed up to its tick. It is sent during a recovery, once the other logs are rebuilt.
+    """
+
+    trims: list[Trim]

@@ -1,6 +1,8 @@
 """A store that has forgotten archived data learns its files, releases and losses from the archivers."""
 
 import contextlib
+import copy
+import json
 import time
 
 import pytest
@@ -134,6 +136,31 @@ def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(c
     assert [bool(run.lost_ticks) for run in client.list_runs()] == [False, True]
     verification = client.verify_data(DataSelection(run=1))
     assert verification.ok and verification.fragment_count
+
+
+def test_recovery_restores_the_logs_of_a_removed_module_whose_disks_are_gone(start_cluster):
+    cluster = start_cluster(overrides={"processes": []})
+    client, config = cluster.client, cluster.read_config()
+    wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
+    expected, epochs = client.verify_data(DataSelection(run=1)), read_epochs(cluster)
+    reduced_config = copy.deepcopy(config)
+    name = reduced_config["modules"].pop()["name"]
+    for partition in reduced_config["partitions"]:
+        partition["modules"].remove(name)
+    repeat_until_accepted(lambda: client.apply_config(json.dumps(reduced_config)))
+    cluster.wait_until_healthy()
+
+    cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.STORAGE))
+    wait_for_new_epochs(cluster, epochs)
+    wait_for_archive_recovery(cluster)
+    actual = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=1)))
+    assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
+
+    repeat_until_accepted(lambda: client.apply_config(json.dumps(config)))
+    wait_for_new_epochs(cluster, epochs)
+    cluster.wait_until_healthy()
+    run = take_run(cluster)
+    assert not run.lost_ticks and client.verify_data(DataSelection(run=run.number)).ok
 
 
 def wait_until_dump_is_restored(client, dump, expected):

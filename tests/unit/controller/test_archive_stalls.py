@@ -1,6 +1,7 @@
 """One slow or dead archiver does not hold up trims while the others can do its work."""
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.controller.run.archive import tasks
 from runctl.controller.run.archive.copies import ABSENCE_TOLERANCE_S
@@ -93,3 +94,14 @@ async def test_failed_disk_gets_no_copy_beside_an_archiver_that_was_slow(is_busy
         surface.views[1].set_task(CopyTask(build_file("other.hdf5", 100, 200), surface.views[0].member.node.address))
     surface.views[2].report.error = "Input/output error"
     assert assign_tasks(surface) == [False, True, False]
+
+
+@run_in_loop
+async def test_intact_copy_of_a_withdrawn_file_stays_until_its_ticks_are_trimmed():
+    surface = Surface()
+    await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.WITHDRAWN)})
+    await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.DAMAGED)
+    assert [bool(view.delete_names) for view in surface.views] == [False, True, False]
+    surface.trim_file(FILE)
+    await surface.reconciler.reconcile_copies()
+    assert surface.views[0].delete_names == {FILE.name}

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from runctl.controller.archive_planning import FilePlanner, LogBacklog, Span, collect_log_ranges
 from runctl.controller.cell.archive_finality import FinalityGate
+from runctl.controller.cell.removed_logs import RemovedLogRestorer
 from runctl.controller.cell.slots.log_facts import RecoveredRanges
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
@@ -43,7 +44,14 @@ from runctl.model.ticks import (
     to_seconds,
     to_ticks,
 )
-from runctl.protocol.archive import ArchivePlan, CheckArchived, PlanArchive, PlannedFile, StreamRanges
+from runctl.protocol.archive import (
+    ArchivePlan,
+    CheckArchived,
+    PlanArchive,
+    PlannedFile,
+    RestoreRemovedLogs,
+    StreamRanges,
+)
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.storage import Trim
 from runctl.transport.connection import Connection, Router
@@ -115,6 +123,7 @@ class ArchivePlanner:
     def add_handlers(self, router: Router) -> None:
         router.add(PlanArchive, self._plan_files)
         router.add(CheckArchived, self._check_archived)
+        router.add(RestoreRemovedLogs, RemovedLogRestorer(self._store, self._membership, self._table).restore_logs)
 
     def list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
         """Return None unless the run controller has described the whole catalogue recently, since any declaration."""

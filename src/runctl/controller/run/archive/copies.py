@@ -1,6 +1,7 @@
 """Brings the catalogue and the archivers' disks into agreement, one file at a time.
 
-A published file is deleted only if it is released, withdrawn, damaged or surplus. One that the catalogue lacks, as
+A published file is deleted only if it is released, withdrawn and archived again, damaged or surplus.
+One that the catalogue lacks, as
 after a restore of etcd, is added to the catalogue unless other files hold its ticks, or those were released.
 """
 
@@ -24,7 +25,7 @@ from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.formatting import format_count
 from runctl.model.ticks import MIN_TICK, Tick, clip_ranges, subtract_ranges
-from runctl.protocol.archive import CopyState, StreamRanges
+from runctl.protocol.archive import CopyState, FileCopy, StreamRanges
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
 ABSENCE_TOLERANCE_S = 300.0
@@ -316,8 +317,13 @@ class CopyReconciler:
         is_released = file.state is FileState.RELEASED
         if is_released:
             self.releases.add_files([file])
+        # A trim proves that the ticks have been archived again. Until then, an intact copy may be their last one.
+        is_replaced = file.name not in self._catalogue.untrimmed_files
         for view in holders:
-            view.add_order(view.release_names if is_released else view.delete_names, file.name)
+            if is_released:
+                view.add_order(view.release_names, file.name)
+            elif is_replaced or not _may_be_intact(view.copies[file.name]):
+                view.add_order(view.delete_names, file.name)
         # Without its entry, the untrimmed ticks of a released file would be archived again.
         is_needed = is_released and file.name in self._catalogue.untrimmed_files
         if holders or is_needed or not self._pool.has_all_inventories():
@@ -340,6 +346,10 @@ def _order_by_rack_diversity(views: list[ArchiverView]) -> list[ArchiverView]:
     """Move the first of `views` in each rack ahead of the others."""
     racks = [view.member.node.server.rack for view in views]
     return sorted(views, key=lambda view: view is not views[racks.index(view.member.node.server.rack)])
+
+
+def _may_be_intact(copy: FileCopy) -> bool:
+    return copy.state is not CopyState.DAMAGED or bool(copy.read_error)
 
 
 def _measure_silence(view: ArchiverView) -> float:

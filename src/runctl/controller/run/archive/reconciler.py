@@ -38,6 +38,7 @@ from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import CellId, NodeKind, Stream
 from runctl.model.slot_ranges import SlotRanges, expand_slots
+from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import MIN_TICK, Tick
 from runctl.protocol.archive import PlanArchive, WriteTask, list_stream_ranges
 from runctl.protocol.maintenance import DiskState
@@ -89,7 +90,13 @@ class ArchiveReconciler:
             store, self._catalogue, self._pool, self.copies, self._work, self._loss_mirror
         )
         self._recovery = recovery = ArchiveRecovery(
-            store, membership, self._catalogue, self._pool, self.copies, self._losses
+            store,
+            membership,
+            self._catalogue,
+            self._pool,
+            self.copies,
+            self._losses,
+            lambda request: cells.call_cell(FIRST_CELL, request),
         )
         lookup = FileLookup(
             self._catalogue, self._history, self._pool, self._losses, self._work, lambda: recovery.is_catalogue_complete

@@ -7,7 +7,7 @@ was released. The losses that its file lists are in the loss index.
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -37,8 +37,9 @@ from runctl.model.gaps import GapReason, LogGap
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, TickRange, clip_ranges, subtract_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
-from runctl.protocol.archive import CopyState, StreamRanges
+from runctl.protocol.archive import CopyState, RestoredLogs, RestoreRemovedLogs, StreamRanges
 from runctl.protocol.archive_history import ReadFileLosses
+from runctl.protocol.storage import Trim
 from runctl.runs.restoration import plan_missing_losses
 from runctl.runs.tables import REBUILD
 from runctl.transport.errors import TransportError, UnreachableError
@@ -54,6 +55,8 @@ class ArchiveRecovery:
     _pool: ArchiverPool
     _copies: CopyReconciler
     _losses: ArchiveLossRecorder
+    # Calls the cell to which all removed slots belong.
+    _call_first_cell: Callable[[RestoreRemovedLogs], Awaitable[RestoredLogs]] | None = None
 
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(ARCHIVE_REBUILD)
@@ -165,8 +168,10 @@ class ArchiveRecovery:
             await self._catalogue.commit_files({file.name: replace(file, state=state) for file in batch})
 
     async def _examine_trimmed_ticks(self, rebuild: ArchiveRebuild) -> None:
-        revision, trimmed_ticks = self._view.get_revision(), dict(self._copies.trimmed_ticks)
-        has_all_trims = self._store.mirror.get_view(REBUILD).get() is None
+        revision, has_all_trims = self._view.get_revision(), self._store.mirror.get_view(REBUILD).get() is None
+        if has_all_trims:
+            await self._restore_removed_logs()
+        trimmed_ticks = dict(self._copies.trimmed_ticks)
         if unexamined := rebuild.list_unexamined_ranges(trimmed_ticks):
             await self._restore_file_losses({(part.slot, part.stream): [part[2:]] for part in unexamined})
             async with self._catalogue.lock:
@@ -180,6 +185,19 @@ class ArchiveRecovery:
             value = ARCHIVE_REBUILD.encode(build_archive_rebuild(trimmed_ticks))
             await self._store.commit(Transaction({key: revision}, {key: value}))
         self._losses_by_file.clear()
+
+    async def _restore_removed_logs(self) -> None:
+        """No cell rebuilds a slot that is neither in the configuration nor on a storage node."""
+        files = [file for file in self._catalogue.untrimmed_files.values() if file.state is not FileState.WITHDRAWN]
+        trims = [
+            Trim(*log, tick)
+            for log, ranges in sorted(collect_log_ranges([*files, *self._releases.list_ranges()]).items())
+            if log[0] not in self._membership.spec.slots_by_id
+            and (tick := max(end_tick for _, end_tick in ranges)) > self._copies.trimmed_ticks.get(log, MIN_TICK)
+        ]
+        if trims and self._call_first_cell:
+            reply = await self._call_first_cell(RestoreRemovedLogs(trims))
+            await self._store.mirror.wait_for_revision(reply.trims_revision)
 
     async def _restore_file_losses(self, ranges_by_log: Mapping[LogId, list[TickRange]]) -> None:
         for file in list(self._catalogue.files.values()):

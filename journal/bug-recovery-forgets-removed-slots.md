@@ -1,0 +1,18 @@
+# A recovery forgot removed slots, and their archive files were then deleted
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** A module was removed with its servers, and etcd was lost. Runs and dumps with its slots could not be exported any more. After a 14 s outage of two archivers,
+the module's files were withdrawn and every copy was deleted, while the dump stayed `complete`.
+
+**Cause.** A recovery rebuilds the slots that the configuration, etcd or a storage node knows. So nothing restored these logs' trims, and a file without a trim counts as
+still underground. The copies of a withdrawn file were deleted before any replacement existed.
+
+**Fix.** Before a recovery ends, the first cell recreates each such log, final and trimmed up to the end of its files and releases. The recovery then examines those
+ticks like all others. Independently, a copy of a withdrawn file that may be intact stays until its ticks are trimmed, which proves that they were archived again.
+
+**Limit.** If a removed slot's only files return after the recovery has ended, they are kept and can be downloaded, but `export` fails until the next recovery. This comes from reading.
+
+**Test.** `test_recovery_restores_the_logs_of_a_removed_module_whose_disks_are_gone` on a cluster, and `test_intact_copy_of_a_withdrawn_file_stays_until_its_ticks_are_trimmed`.
+
+**Cost.** One new daemon request. A withdrawn file keeps its space a little longer.

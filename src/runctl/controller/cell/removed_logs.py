@@ -1,0 +1,61 @@
+"""Restores the logs of removed slots after a loss of etcd. Their storage nodes may have been removed with them."""
+
+import asyncio
+from collections import defaultdict
+from dataclasses import dataclass
+
+from msgspec.structs import astuple, replace
+
+from runctl.controller.cell.slots.table import SlotTable
+from runctl.controller.servers.membership import Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import TRIMS
+from runctl.etcd.store import ABSENT_REVISION, Outcome
+from runctl.model.identifiers import Epoch, SlotId, Stream
+from runctl.model.leases import LogState
+from runctl.model.ticks import Tick
+from runctl.protocol.archive import RestoredLogs, RestoreRemovedLogs
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
+
+
+@dataclass(eq=False)
+class RemovedLogRestorer:
+    _store: TermStore
+    _membership: Membership
+    _table: SlotTable
+
+    async def restore_logs(self, _: Connection, request: RestoreRemovedLogs) -> RestoredLogs:
+        table, trims = self._table, defaultdict[SlotId, dict[Stream, Tick]](dict)
+        for slot, stream, tick in map(astuple, request.trims):
+            if self._is_forgotten(slot, stream, tick):
+                trims[slot][stream] = tick
+        # The slot may be declared again. Its epochs are unknown, but the recovery has raised those of the others.
+        epoch = max((record.last_epoch for record in table.records.values()), default=Epoch(0))
+        commits = []
+        for slot, ticks in trims.items():
+            if not table.is_busy(slot):
+                record = table.get_record(slot)
+                # The archive does not show whether a stream without files existed. The recovery assumes so too.
+                logs = record.logs.copy() or dict.fromkeys(Stream, LogState(final_epoch=epoch))
+                for stream, tick in ticks.items():
+                    state = logs.get(stream, LogState(final_epoch=epoch))
+                    logs[stream] = replace(state, final_tick=max(state.final_tick, tick))
+                record = replace(record, last_epoch=record.last_epoch or epoch, logs=logs)
+                commits.append(table.commit_change(record, trimmed_ticks=ticks))
+        # A cancelled request must not cancel a commit.
+        outcomes = await asyncio.shield(asyncio.gather(*commits))
+        if outcomes.count(Outcome.APPLIED) < len(trims):
+            raise RefusedError("etcd has not confirmed the logs of the removed slots; try again", "unavailable")
+        return RestoredLogs(max(self._store.mirror.get_view(TRIMS).revisions.values(), default=ABSENT_REVISION))
+
+    def _is_forgotten(self, slot: SlotId, stream: Stream, tick: Tick) -> bool:
+        """The trim deletes nothing, because no writer has a lease and no extent precedes `tick`."""
+        if slot in self._membership.cluster_spec.slots_by_id or self._table.get_record(slot).leases:
+            return False
+        trimmed_tick, extents = (
+            self._table.get_trimmed_tick(slot, stream),
+            self._table.extents.list_values(slot, stream),
+        )
+        has_data = any(extent.start_tick < tick and extent.end_tick > trimmed_tick for extent in extents)
+        return trimmed_tick < tick and not has_data
