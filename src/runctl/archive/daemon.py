@@ -76,9 +76,10 @@ class Archiver:
                 await asyncio.wait([self._runner], timeout=poll.task_wait_s)
             return self._build_report(poll)
 
-    def check_volume(self, _: Connection, _request: CheckArchiveVolume) -> None:
+    async def check_volume(self, _: Connection, _request: CheckArchiveVolume) -> None:
         try:
             self._repository.measure_space(None)
+            await asyncio.to_thread(self._repository.check_release_log)
         except OSError as error:
             raise RefusedError(f"cannot access the archive's volume: {error}") from error
 

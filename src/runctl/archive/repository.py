@@ -45,8 +45,9 @@ def read_released_files(node_directory: Path) -> list[ArchiveFile]:
     unlogged = _read_unlogged_releases(node_directory)
     path = node_directory / RELEASE_LOG_NAME
     complete_lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
-    logged = [decode_versioned(line, _Manifest, FORMAT_VERSION, path).file for line in complete_lines]
-    return logged + list(unlogged.values())
+    # The run controller copies a record that is skipped here from another archiver's log.
+    logged = filter(None, (_decode_manifest(line, path) for line in complete_lines))
+    return [*logged, *unlogged.values()]
 
 
 def _read_unlogged_releases(node_directory: Path) -> dict[Path, ArchiveFile]:
@@ -59,11 +60,19 @@ def _read_unlogged_releases(node_directory: Path) -> dict[Path, ArchiveFile]:
 
 def _read_manifest(path: Path) -> ArchiveFile | None:
     try:
-        return decode_versioned(path.read_bytes(), _Manifest, FORMAT_VERSION, path).file
+        return _decode_manifest(path.read_bytes(), path)
     except FileNotFoundError:
         return None
-    except (msgspec.DecodeError, UnicodeDecodeError, OSError) as error:
-        logger.warning("ignoring the malformed or unreadable manifest %s: %s", path, error)
+    except OSError as error:
+        logger.warning("ignoring the unreadable manifest %s: %s", path, error)
+        return None
+
+
+def _decode_manifest(data: bytes, path: Path) -> ArchiveFile | None:
+    try:
+        return decode_versioned(data, _Manifest, FORMAT_VERSION, path).file
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        logger.warning("ignoring a malformed record in %s: %s", path, error)
         return None
 
 
@@ -146,6 +155,11 @@ class FileRepository:
         capacity_bytes = self.used_bytes + max(0, usage.free - int(usage.total * _FILE_SYSTEM_RESERVE_FRACTION))
         capacity_bytes = min(capacity_bytes, limit_bytes or capacity_bytes)
         return capacity_bytes, max(0, capacity_bytes - self.used_bytes)
+
+    def check_release_log(self) -> None:
+        """Raise OSError if the log cannot be read."""
+        with contextlib.suppress(FileNotFoundError):
+            self._release_log_path.read_bytes()
 
     async def stage_copy(self, file: ArchiveFile) -> None:
         """Record the synced and verified data file at the STAGED path."""

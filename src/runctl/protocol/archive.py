@@ -75,7 +75,7 @@ class ArchiverReport(Message, kw_only=True):
 
 
 class CheckArchiveVolume(Request[Done]):
-    """Refused if the archiver cannot access `files` or `manifests`, in which case it cannot answer a poll either."""
+    """Refused if the archiver cannot access `files`, `manifests` or its release log. A recovery needs all three."""
 
 
 class PollArchiver(Request[ArchiverReport], kw_only=True):

@@ -5,6 +5,9 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
+
+from runctl.archive.daemon import Archiver
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.history_server import HistoryServer
 from runctl.archive.repository import read_released_files
@@ -13,8 +16,9 @@ from runctl.controller.run.archive.release_logs import ReleaseLogs
 from runctl.etcd.keys import LOSSES
 from runctl.model.archive import ArchiveRebuild
 from runctl.model.gaps import Gap, GapReason
-from runctl.protocol.archive import CopyState
+from runctl.protocol.archive import CheckArchiveVolume, CopyState
 from runctl.transport.connection import Router
+from runctl.transport.errors import RefusedError
 from tests.support.storage_node import run_in_loop
 from tests.unit.archive.test_transfers import NAME, open_repository, serve_published_file
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
@@ -131,3 +135,26 @@ async def test_vanished_file_stays_catalogued_if_its_first_ticks_were_archived_d
         await recovery.reconcile_catalogue()
         assert surface.catalogue.files.get(FILE.name) == FILE
     assert surface.losses.find_next_loss(0, FILE.stream, 10).end_tick == 100
+
+
+@run_in_loop
+async def test_damaged_release_record_is_skipped_and_copied_again(tmp_path):
+    surface = Surface()
+    for repository in connect_archivers(surface, tmp_path):
+        await repository.extend_release_log([FILE])
+    path = tmp_path / "a" / "released.jsonl"
+    path.write_bytes(path.read_bytes().replace(b"first", b"\xffirst"))
+    releases = ReleaseLogs(surface.pool)
+    await releases.read_logs()
+    assert all(map(releases.has_read_log, surface.views))
+    await releases.replicate_logs()
+    assert read_released_files(tmp_path / "a") == [FILE]
+
+
+@run_in_loop
+async def test_archiver_with_an_unreadable_release_log_fails_the_volume_check(tmp_path):
+    archiver = Archiver(open_repository(tmp_path), None)
+    await archiver.check_volume(None, CheckArchiveVolume())
+    (tmp_path / "released.jsonl").mkdir()
+    with pytest.raises(RefusedError, match=r"released\.jsonl"):
+        await archiver.check_volume(None, CheckArchiveVolume())
