@@ -9,8 +9,8 @@ dump began.
 have told it of the ID.
 
 **Fix:** If etcd has not answered after 50 ms, the server asks the controller to read the ID. The alert does not wait
-for that answer. A server that reaches neither etcd nor the controller still captures the window, because it cannot tell
-it from a supernova.
+for that answer. A server that reaches neither etcd nor the controller still captures the window unless it
+[remembers the ID](bug-duplicate-alert-announces-dump.md), because it cannot tell it from a supernova.
 
 **Test:** `test_repeated_alert_id_starts_no_second_dump` in `tests/simulation/test_alert_lookup.py`.
 

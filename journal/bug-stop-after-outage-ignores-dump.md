@@ -13,8 +13,7 @@ a dump. Maintenance steps use an answer of at most 0.75 s of age, because agents
 before it is acknowledged without etcd. An incomplete query during which the controller stalled does not count. A
 failover of a replica does not wait for it.
 
-**Test:** `tests/simulation/test_unrecorded_alerts.py` covers a timed stop and a drain. Rollouts, restarts and reboots
-call the same function as the drain, and have no test of their own for it.
+**Test:** `tests/simulation/test_unrecorded_alerts.py` covers a timed stop, a drain, a rollout, a restart and a reboot.
 
 **Cost:** One round trip to the agents for each timed or deferred transition. By its timeouts, that takes 0.35 s while
 an agent is silent, and 1 s while most are. The tick is taken before the query. The run controller keeps one more

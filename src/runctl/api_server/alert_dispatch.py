@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from runctl.api.errors import OutcomeUnknownError
 from runctl.api_server.context import ApiContext
+from runctl.api_server.known_alerts import KnownAlerts
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.window_delivery import RETRY_INTERVAL_S, Confirmation, WindowDelivery
 from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
@@ -26,7 +27,7 @@ from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S
 from runctl.protocol.runs import AlertLookup, LookUpAlert
-from runctl.runs.alert_commit import commit_alert
+from runctl.runs.alert_commit import commit_alert, commit_held_alert
 from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
@@ -35,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 # The audit reads the lines with this prefix.
 LOG_PREFIX = "acknowledged alert: "
-# Only etcd knows old alert IDs, so it gets this long to answer before the agents are told.
+# Only etcd knows all old alert IDs, so it gets this long to answer before the agents are told.
 DIRECT_PATH_DELAY_S = 0.25
 # If etcd is silent for this long, it may be reachable from the controller, which gets the rest of that delay.
 LOOKUP_DELAY_S = 0.05
@@ -100,10 +101,12 @@ class AlertDispatcher:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
         self._delivery = context.get_service(WindowDelivery)
+        self._known_alerts = KnownAlerts(context.mirror)
         self._recordings: dict[tuple[str, bool], tuple[PendingAlert, asyncio.Task[AlertRecord | None]]] = {}
 
     async def run(self) -> None:
         try:
+            await self._known_alerts.load_records()
             await asyncio.Future()
         finally:
             for _, task in self._recordings.values():
@@ -168,7 +171,9 @@ class AlertDispatcher:
         self, pending: PendingAlert, recording: asyncio.Task[AlertRecord | None], lookup: asyncio.Task[AlertLookup]
     ) -> Acknowledgement:
         def get_record() -> AlertRecord | None:
-            return _get_record(recording) or (lookup.result().record if lookup.done() else None)
+            if record := _get_record(recording) or (lookup.result().record if lookup.done() else None):
+                self._known_alerts.add_record(record)
+            return record or self._known_alerts.find_record(pending.get_alert())
 
         if record := get_record():
             return await self._acknowledge_alert(record.alert, record.dump_number)
@@ -195,8 +200,9 @@ class AlertDispatcher:
         """
         context = self._context
         alerts = await self._delivery.fetch_unrecorded_alerts() | set(self.list_unrecorded_alerts())
+        commit = context.get_service(StoreGuard).commit_verified
         for alert in sort_acceptances(alerts):
-            await commit_alert(context.mirror, context.get_service(StoreGuard).commit_verified, context.spec, alert)
+            await commit_held_alert(context.mirror, commit, context.spec, alert, context.clock.get_present_tick())
         return bool(alerts)
 
     def _start_recording(self, alert: Alert) -> tuple[PendingAlert, asyncio.Task[AlertRecord | None]]:

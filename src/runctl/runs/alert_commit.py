@@ -7,13 +7,42 @@ from msgspec.structs import replace
 from runctl.etcd.keys import SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction, TransactionResult
-from runctl.model.control import Alert, AlertRecord
+from runctl.model.control import Alert, AlertRecord, DumpRecord
 from runctl.model.spec import ClusterSpec
+from runctl.model.ticks import Tick, to_ticks
 from runctl.runs.change import ControlChange
 from runctl.runs.dumps import is_duplicate, record_alert
-from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
+from runctl.runs.tables import ALERTS, CONTROL, DUMPS, build_alert_key
 
 MAX_ATTEMPT_COUNT = 50
+ALERT_ID_RETENTION_S = 30 * 86400.0
+_DUMP_PAGE_SIZE = 100
+
+
+async def commit_held_alert(
+    mirror: Mirror,
+    commit: Callable[[Transaction], Awaitable[TransactionResult]],
+    spec: ClusterSpec,
+    alert: Alert,
+    present_tick: Tick | None,
+) -> AlertRecord:
+    """Like `commit_alert`, for an alert that a server may have held for so long that the key of its ID is deleted."""
+    if present_tick is not None and alert.stop_tick < present_tick - to_ticks(ALERT_ID_RETENTION_S):
+        start_key = DUMPS.prefix
+        while entries := (await mirror.store.get_range(start_key, DUMPS.prefix_end, limit=_DUMP_PAGE_SIZE)).entries:
+            for dump in (DUMPS.decode(entry.value) for entry in entries if entry.value):
+                if _includes_alert(dump, alert):
+                    return AlertRecord(alert, dump.number)
+            start_key = entries[-1].key + "\0"
+    return await commit_alert(mirror, commit, spec, alert)
+
+
+def _includes_alert(dump: DumpRecord, alert: Alert) -> bool:
+    """A dump lists only its first alerts, and a cancelled drill does not cover their windows."""
+    is_covered = (
+        dump.is_drill == alert.is_drill and dump.start_tick <= alert.start_tick and alert.stop_tick <= dump.stop_tick
+    )
+    return is_covered or any(listed.key == alert.key and is_duplicate(alert, listed) for listed in dump.alerts)
 
 
 async def commit_alert(

@@ -16,14 +16,13 @@ from runctl.model.ticks import MIN_TICK, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S, fetch_unrecorded_alerts
 from runctl.node.signals import Signal
 from runctl.protocol.runs import AlertLookup, AlertStatusList, LookUpAlert, ReportAlerts
-from runctl.runs.alert_commit import commit_alert
+from runctl.runs.alert_commit import ALERT_ID_RETENTION_S, commit_held_alert
 from runctl.runs.dumps import sort_acceptances
 from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 from runctl.transport.peers import PeerPool
 
-ALERT_ID_RETENTION_S = 30 * 86400.0
 PRUNE_INTERVAL_S = 60.0
 PRUNE_PAGE_SIZE = 200
 # The time that agents need to report their unrecorded alerts to a new controller.
@@ -118,7 +117,10 @@ class AlertRecorder:
             # Agents repeat their reports, which retries a failure.
             with contextlib.suppress(StoreUnavailableError):
                 for alert in sort_acceptances(self._unrecorded):
-                    record = await commit_alert(self._store.mirror, self._store.commit, self._membership.spec, alert)
+                    store, spec = self._store, self._membership.spec
+                    record = await commit_held_alert(
+                        store.mirror, store.commit, spec, alert, self._clock.get_present_tick()
+                    )
                     self._dump_numbers[alert] = record.dump_number
                     del self._unrecorded[alert]
 
