@@ -20,7 +20,7 @@ import msgspec
 from pydantic import Field
 
 from runctl.api.errors import UnauthenticatedError
-from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal, ReplicaPrincipal, Role
+from runctl.api.schemas.tokens import Principal, ReplicaPrincipal, Role
 from runctl.api_server.context import ApiContext
 from runctl.api_server.revocation_check import LOOKUP_TIMEOUT_S, RevocationCheck
 from runctl.api_server.store_guard import StoreGuard
@@ -29,6 +29,7 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.model.formats import decode_versioned
+from runctl.model.names import REPLICA_PRINCIPAL_PREFIX
 from runctl.node.credentials import (
     CLUSTER_KEY_FILE,
     compute_token_digest,

@@ -10,6 +10,8 @@ from runctl.model.identifiers import SlotId
 MAX_NAME_BYTES = 63
 MAX_SLOT_ID = 2**32 - 1
 MAX_SLOT_COUNT = 20_000
+# With a replica's name, it names that replica as an operator or as a source of alerts.
+REPLICA_PRINCIPAL_PREFIX = "process/"
 _MAX_LISTED_NAMES = 12
 
 

@@ -15,8 +15,17 @@ from runctl.protocol.processes import ProcessState, ProcessStatus
 from tests.support.api_server import CONFIG_TEXT
 
 
-def list_states(api_state="running", replica_state="running", replicas=1, lag_s=1, is_current=True, has_reported=True):
+def list_states(
+    api_state="running",
+    replica_state="running",
+    replicas=1,
+    lag_s=1,
+    is_current=True,
+    has_reported=True,
+    muted_sources=(),
+):
     store, membership, agents, followers = (MagicMock() for _ in range(4))
+    store.control.muted_sources = muted_sources
     spec = load_config(CONFIG_TEXT)
     membership.spec = replace(spec, processes=(replace(spec.processes[0], required=True, replicas=replicas),))
     followers.checkpoints.values = {CHECKPOINTS.build_key("dqm", 0): Checkpoint(Stream.REDUCED, {}, "{}", True)}
@@ -42,6 +51,8 @@ def list_states(api_state="running", replica_state="running", replicas=1, lag_s=
         ({"lag_s": 6}, ["follower_behind"]),
         ({"lag_s": 6, "is_current": False}, ["unknown"]),
         ({"replicas": 0}, ["follower_absent", "follower_idle"]),
+        ({"muted_sources": {"process/dqm-0": "false alerts"}}, ["follower_absent"]),
+        ({"muted_sources": {"snews": "false alerts"}}, []),
         ({"replicas": 2}, ["follower_absent"]),
     ],
 )

@@ -18,8 +18,7 @@ from runctl.api.schemas.base import (
     generate_request_id,
 )
 from runctl.api.schemas.runs import MAX_COMMENT_LENGTH, ExclusionInfo, RecordNumber, SlotLoss
-from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX
-from runctl.model.names import validate_name
+from runctl.model.names import REPLICA_PRINCIPAL_PREFIX, validate_name
 from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.runs.notices import MAX_ALERT_ID_LENGTH
 

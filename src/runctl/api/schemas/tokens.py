@@ -5,8 +5,6 @@ from enum import StrEnum
 
 from runctl.api.schemas.base import CommandRequest, Name, NormalizedName, ResponseModel
 
-REPLICA_PRINCIPAL_PREFIX = "process/"
-
 
 class Role(StrEnum):
     VIEWER = "viewer"

@@ -23,7 +23,7 @@ from runctl.api.schemas.dumps import (
     MuteRequest,
     UnmuteRequest,
 )
-from runctl.api.schemas.tokens import REPLICA_PRINCIPAL_PREFIX, Principal
+from runctl.api.schemas.tokens import Principal
 from runctl.api_server.alert_correction import AlertCorrector
 from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S, Acknowledgement, AlertDispatcher, SourceMutedError
 from runctl.api_server.alert_log import MAX_REQUEST_ID_LENGTH, IgnoredAlertLog, RefusalLog
@@ -37,6 +37,7 @@ from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.health import Condition
+from runctl.model.names import REPLICA_PRINCIPAL_PREFIX
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.runs import dumps

@@ -11,6 +11,7 @@ from runctl.model.control import PartitionState
 from runctl.model.followers import Checkpoint, derive_lag_limit_s
 from runctl.model.identifiers import NodeKind
 from runctl.model.live_time import Finding, LiveState, ReadinessSummary
+from runctl.model.names import REPLICA_PRINCIPAL_PREFIX
 from runctl.model.processes import format_replica_name, list_replica_names
 from runctl.model.spec import ProcessSpec
 from runctl.model.ticks import Tick, to_ticks
@@ -43,6 +44,7 @@ class TriggerReadiness:
                 summary = self._summarize_replica(name, checkpoints[process.name].get(index), present_tick)
                 decided_tick = min(decided_tick, summary.decided_tick)
                 findings += summary.findings
+            findings += self._list_mute_findings(process)
         # A trigger whose first version cannot start has never stored the checkpoint that would show it to be one.
         for process in required:
             if process.name not in checkpoints and process.api_role in TRIGGER_ROLES:
@@ -72,6 +74,12 @@ class TriggerReadiness:
                 state = LiveState.FOLLOWER_ABSENT
             findings.append(Finding(state, name, processed_tick, late_tick))
         return ReadinessSummary(max(processed_tick, late_tick), findings)
+
+    def _list_mute_findings(self, process: ProcessSpec) -> Iterator[Finding]:
+        """A muted replica sees a burst in its slots, and starts no dump."""
+        for name in list_replica_names(process):
+            if REPLICA_PRINCIPAL_PREFIX + name in self._store.control.muted_sources:
+                yield Finding(LiveState.FOLLOWER_ABSENT, name)
 
     def _receives_data(self, process: ProcessSpec, checkpoints: dict[int, Checkpoint]) -> bool:
         if any(checkpoint.is_live for index, checkpoint in checkpoints.items() if index < process.replicas):
