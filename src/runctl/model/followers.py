@@ -47,6 +47,8 @@ class Checkpoint(Struct, frozen=True):
     version_digest: str = ""
     # For each slot, the highest epoch of a fragment that has been processed.
     slot_epochs: dict[SlotId, int] = {}
+    # The slots of `unread` that the replica does not follow, and holds until their own replica takes them.
+    held_slots: frozenset[SlotId] = frozenset()
     # None in a checkpoint of release 0.3.0 or earlier.
     first_start: FirstStart | None = None
 

@@ -104,3 +104,20 @@ def test_a_version_that_fits_on_no_server_halts_its_rollout(cluster):
     assert "no server had its resources" in wait_until(lambda: find_condition(cluster, "rollout_halted/large")).cause
     declare_processes(cluster, oversized | {"replicas": 2})
     wait_until(lambda: list_running_versions(cluster) == ["good", "good"])
+
+
+def test_a_version_that_follows_more_slots_replaces_every_replica(cluster):
+    def declare_follower(slots):
+        program = f"from runctl.sdk import follow_slots\nfor batch in follow_slots({slots!r}, live=True): pass"
+        declare_processes(
+            cluster, {"name": "wider", "command": ["python3", "-c", program], "replicas": 2, "min_ready_s": 1}
+        )
+
+    def list_slot_counts():
+        return [follower.slot_count for follower in cluster.client.get_status().followers]
+
+    declare_follower("0-3")
+    wait_until(lambda: list_slot_counts() == [2, 2])
+    declare_follower("0-7")
+    wait_until(lambda: list_slot_counts() == [4, 4] and len(cluster.client.get_checkpoint("wider-1").unread) == 4, 60)
+    assert not find_condition(cluster, "rollout_halted/wider")

@@ -5,7 +5,13 @@ from collections.abc import Awaitable, Callable
 from fastapi import APIRouter
 from msgspec.structs import replace
 
-from runctl.api.errors import CommandRefusedError, NotFoundError, UnauthenticatedError, UnavailableError
+from runctl.api.errors import (
+    CommandRefusedError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, ReplicaAlarmRequest, SlotShare
 from runctl.api.schemas.tokens import Principal, ReplicaPrincipal
@@ -151,7 +157,7 @@ async def _commit_as_replica(
         outcome = (await context.store.commit(replace(transaction, compares=compares))).outcome
         if outcome is Outcome.APPLIED:
             return
-    raise UnavailableError(f"etcd did not confirm the write of process {principal.replica}; it is safe to repeat it")
+    raise OutcomeUnknownError(f"etcd did not confirm the write of process {principal.replica}; it is safe to repeat it")
 
 
 def _assign_selected_slots(
@@ -189,6 +195,7 @@ async def _plan_handover(
         first_start = FirstStart(initial_tick, context.node_context.read_wall_clock())
     new[replica.index] = replace(
         new[replica.index],
+        held_slots=frozenset(slot for slot in positions[replica.index] if assignment[slot] != replica.index),
         slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs),
         first_start=first_start,
     )

@@ -6,6 +6,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from runctl.controller.run.cells import CellMonitor
 from runctl.controller.run.processes.rollouts import FollowerProgress
 from runctl.controller.servers.membership import Membership
@@ -52,6 +54,25 @@ def select_checkpoints(mirror: Mirror, checkpoints: TableView[Checkpoint]) -> It
             if version and compute_version_digest(version) != checkpoint.version_digest:
                 continue
         yield process, index, checkpoint
+
+
+def _omit_slots_held_in_rollout(
+    checkpoints: dict[str, Checkpoint], process_names: dict[str, str]
+) -> dict[str, Checkpoint]:
+    """Return `checkpoints` without the slots that wait for a replica of another version. Both are by replica name.
+
+    A new version that follows other slots holds those of the replicas that the rollout has yet to replace. If they
+    counted as its lag, it would never be ready, and those replicas would never be replaced.
+    """
+    digests = defaultdict(set)
+    for name, checkpoint in checkpoints.items():
+        digests[process_names[name]].add(checkpoint.version_digest)
+    result = dict(checkpoints)
+    for name, checkpoint in checkpoints.items():
+        if len(digests[process_names[name]]) > 1:
+            unread = {slot: ranges for slot, ranges in checkpoint.unread.items() if slot not in checkpoint.held_slots}
+            result[name] = replace(checkpoint, unread=unread)
+    return result
 
 
 class FollowerMonitor:
@@ -119,6 +140,7 @@ class FollowerMonitor:
             if index < replica_counts.get(process, 0):
                 name = format_replica_name(process, index)
                 checkpoints[name], process_names[name] = checkpoint, process
+        checkpoints = _omit_slots_held_in_rollout(checkpoints, process_names)
         await self._fetch_saved_lags(checkpoints)
         for name, checkpoint in checkpoints.items():
             if checkpoint.is_live:
