@@ -1,4 +1,4 @@
-"""Writes `version_2.tar.xz`. Run it with an interpreter in which commit 52dfffc is installed.
+"""Writes `version_2.tar.xz` if the interpreter has commit 52dfffc installed, and `version_3.tar.xz` with eb3f2df.
 
 The sample has the configuration, etcd's keys and the servers' directories at a blackout between runs. It also has the
 files that the same release exported once the cluster was back, and the API's replies in `expected.json`.
@@ -16,6 +16,7 @@ from unittest.mock import patch
 from create_version_1_sample import START_TIME_NS, remove_owner, take_run_with_a_loss, wait_until
 
 from runctl.api.schemas.data import DataSelection
+from runctl.etcd.format import FORMAT_VERSION
 from runctl.model.identifiers import NodeKind
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.profiles import PROFILES, build_profile
@@ -88,7 +89,8 @@ def write_sample(cluster, output_directory):
     shutil.copytree(cluster.layout.servers_directory, output_directory / "servers", ignore=ignore)
 
     cluster.restore("all")
-    wait_until(lambda: all(server.state != "down" for server in client.list_servers()))
+    client.failover_timeout_s = 60
+    wait_until(lambda: all(server.state not in ("down", "unknown") for server in client.list_servers()))
     for selection in (DataSelection(run=1), DataSelection(run=2), DataSelection(dump=1)):
         client.export_data(selection, output_directory / "exports")
 
@@ -101,7 +103,7 @@ def main():
             cluster = SimulatedCluster.start(Path(directory, "cluster"), build_config())
         with cluster:
             write_sample(cluster, output_directory)
-        with tarfile.open(Path(__file__).with_name("version_2.tar.xz"), "w:xz") as archive:
+        with tarfile.open(Path(__file__).with_name(f"version_{FORMAT_VERSION}.tar.xz"), "w:xz") as archive:
             archive.add(output_directory, ".", filter=remove_owner)
 
 

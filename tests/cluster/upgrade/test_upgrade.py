@@ -144,9 +144,11 @@ def check_follower(client, records):
             assert count_ticks(ranges) == count_ticks(merge_ranges(ranges))
 
 
-def test_data_and_records_are_equal_after_an_upgrade_from_version_2(start_cluster, tmp_path, cell_count):
+@pytest.mark.parametrize(("version", "cell_count"), [(2, 1), (2, 2), (3, 1)], indirect=["cell_count"])
+def test_data_and_records_are_equal_after_an_upgrade(start_cluster, tmp_path, version, cell_count):
+    """The sample of version 3 has the assignment of its slots to one cell, which an upgrade keeps."""
     sample_directory = tmp_path / "sample"
-    cluster = start_sample_cluster(start_cluster, "version_2.tar.xz", sample_directory)
+    cluster = start_sample_cluster(start_cluster, f"version_{version}.tar.xz", sample_directory)
     assert len(cluster.spec.cells) == cell_count
     client, expected = cluster.client, json.loads((sample_directory / "expected.json").read_text())
     for source in sample_directory.glob("servers/*/*"):
@@ -191,6 +193,8 @@ def test_data_and_records_are_equal_after_an_upgrade_from_version_2(start_cluste
         operator.include_slots([3], "repaired")
         wait_for_capture(cluster)
         assert operator.stop_run().lost_ticks == 0
+    client.restore_store(sample_directory / "keys.json.gz")
+    assert [run.tag for run in client.list_runs()] == ["good", None, None]
     check_data(tmp_path / "after_a_run")
     client.export_data(DataSelection(run=3), tmp_path / "after_a_run")
     check_follower(client, read_records((tmp_path / "after_a_run").iterdir()))
