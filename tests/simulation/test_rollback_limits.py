@@ -1,4 +1,4 @@
-"""Histories that a rollback together with further faults still changes."""
+"""Histories that a rollback together with further faults could change."""
 
 import asyncio
 
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from runctl.model.control import RunState
 from runctl.model.gaps import list_gap_ranges
 from runctl.model.leases import WriterRole
+from runctl.protocol.membership import GetMarks
 from runctl.runs.tables import RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -16,11 +17,6 @@ from tests.support.leases import STREAM, build_answers
 from tests.unit.log.test_commit import EXPIRED_HOLE, STEADY, build_record, decide_log
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a stop is forgotten if all power fails before an agent has synced it, and etcd and the controllers go back",
-)
 def test_stop_survives_a_blackout_that_rolls_back_every_disk_that_had_synced_it(monkeypatch):
     async def play_blackout(cluster, oracle, _faults, _is_tolerated):
         operator = Operator(cluster)
@@ -38,6 +34,9 @@ def test_stop_survives_a_blackout_that_rolls_back_every_disk_that_had_synced_it(
         for name in cluster.nodes:
             cluster.start_node(name)
         await scenario.wait_until_capturing(cluster, operator)
+        # A cell can resume before a run controller is elected. The API answers nothing about runs until then.
+        await operator.controller.call(GetMarks(), 10)
+        await asyncio.sleep(1)
         assert cluster.read_table(RUNS)[RUNS.build_key(1)].stop_tick == run.stop_tick, "the stop is forgotten"
 
     monkeypatch.setattr(scenario, "play_scenario", play_blackout)

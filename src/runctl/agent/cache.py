@@ -17,7 +17,9 @@ from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import compute_spec_digest, pack_spec, unpack_spec
-from runctl.protocol.membership import HighWaterMarks
+from runctl.protocol.membership import HighWaterMarks, SyncRunState
+from runctl.transport.connection import Connection
+from runctl.transport.errors import RefusedError
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +53,7 @@ class AgentCache:
     def __init__(self, settings: AgentSettings) -> None:
         self._path = settings.server_directory / FILE_NAME
         self._changed = Signal()
+        self._write_lock = asyncio.Lock()
         self.spec: ClusterSpec = settings.bootstrap_spec
         self._bootstrap_digest = compute_spec_digest(self.spec)
         agent = self.spec.nodes_by_name[f"{NodeKind.AGENT}-{settings.server_name}"]
@@ -100,7 +103,18 @@ class AgentCache:
             await self._changed.wait(None if self.record == self._saved_record else RETRY_INTERVAL_S)
             await asyncio.sleep(write_delay_s)
 
+    async def sync_run_state(self, _: Connection, request: SyncRunState) -> None:
+        # The controller cancels its request once another agent has answered.
+        await asyncio.shield(self.save_record())
+        saved_version = self._saved_record.marks.schedule_version if self._saved_record else 0
+        if saved_version < request.schedule_version:
+            raise RefusedError(f"{self._path} has schedule_version={saved_version}")
+
     async def save_record(self) -> None:
+        async with self._write_lock:
+            await self._write_record()
+
+    async def _write_record(self) -> None:
         if (record := self.record) != self._saved_record:
             try:
                 await asyncio.to_thread(

@@ -34,7 +34,7 @@ from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.credentials import CheckCredentials
-from runctl.protocol.membership import NodeExit, ScheduleUpdate
+from runctl.protocol.membership import NodeExit, ScheduleUpdate, SyncRunState
 from runctl.protocol.processes import (
     FailuresRecorded,
     GetCachedSpec,
@@ -99,6 +99,7 @@ class Agent:
         router.add(ReplicaAssignment, self._accept_assignment)
         router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
         router.add(FailuresRecorded, lambda _, recorded: self._failure_log.remove_failures(recorded.ids))
+        router.add(SyncRunState, cache.sync_run_state)
         router.add(RestartAgent, lambda *_: self._exit_requested.set())
         router.add(RestartProcess, self._restart_process)
         router.add(RunRebootCommand, self._run_reboot_command)

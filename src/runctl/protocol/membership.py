@@ -158,3 +158,9 @@ class RunStateCacheReport(Message):
 
 class GetRunStateCache(Request[RunStateCacheReport]):
     """From a run controller that recovers an older store to readout processes and agents."""
+
+
+class SyncRunState(Request[Done]):
+    """From the run controller to an agent, which refuses unless its disk then has `schedule_version` or a later one."""
+
+    schedule_version: int

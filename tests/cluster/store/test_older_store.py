@@ -158,3 +158,19 @@ def test_operator_starts_the_store_without_a_member_that_does_not_return(cluster
     assert absent in run_cli(cluster, "store", "recover", present[0], expected_code=1).stderr
     run_cli(cluster, "store", "recover", absent)
     assert repeat_until_accepted(cluster.client.start_run).number == 1
+
+
+def test_stop_survives_an_immediate_blackout_that_rolls_back_the_control_servers(start_cluster):
+    cluster = start_cluster(overrides={"processes": []})
+    nodes = [*cluster.spec.list_nodes(NodeKind.ETCD), *cluster.spec.list_nodes(NodeKind.CONTROLLER)]
+    targets = sorted({f"server/{node.server.name}" for node in nodes})
+    cluster.client.start_run()
+    wait_for_capture(cluster)
+    cluster.inject_fault("snapshot-disk", *targets)
+    cluster.wait_until_healthy()
+    run = cluster.client.stop_run()
+    cluster.inject_fault("power-loss", "all")
+    cluster.inject_fault("rollback-disk", *targets)
+    cluster.restore("all")
+    wait_until(lambda: "store_older" in [event.kind for event in cluster.client.list_events()], 60)
+    assert repeat_until_accepted(lambda: cluster.client.get_run(run.number)).stop_tick == run.stop_tick

@@ -42,7 +42,7 @@ class RunReconciler:
     _transitions: TransitionReports
     _closer: RecordCloser
     _list_conditions: Callable[[], list[Condition]]
-    # Returns when this controller's disk has the mirrored control record, or after a timeout.
+    # Returns when the disks of this controller and of an agent have the mirrored control record, or after a timeout.
     _wait_for_state_file: Callable[[], Awaitable[None]]
 
     def __post_init__(self) -> None:

@@ -36,6 +36,7 @@ from runctl.controller.run.queries import HealthQueries, ServerQueries
 from runctl.controller.run.record_closer import RecordCloser
 from runctl.controller.run.recovery import RunStateRecovery
 from runctl.controller.run.rejected_keys import RejectedKeyMonitor
+from runctl.controller.run.run_state_sync import RunStateSync
 from runctl.controller.run.runs import RunReconciler
 from runctl.controller.run.store_health import StoreHealth
 from runctl.controller.run.store_latency import StoreLatencyMonitor
@@ -150,7 +151,7 @@ class RunTerm(ActiveTerm):
             self._transitions,
             closer,
             self._list_conditions,
-            self._witness.wait_until_saved,
+            RunStateSync(membership, self._witness).wait_until_synced,
         )
         self._agents = agents = AgentTable(store, membership, self.router)
         self._hazards = DrainHazards(store, membership, cells, agents)
