@@ -74,10 +74,13 @@ class StoreMethods(ClientBase):
 
 
 def _split_pages(values: dict[str, str]) -> Iterator[dict[str, str]]:
-    """The state keys come first, so that the counters are raised before any run is added."""
+    """A restore can end after any page, so the counters come first, and runs and dumps follow their losses and tags."""
+    from runctl.runs.tables import DUMPS, RUNS
+
+    record_prefixes = RUNS.prefix, DUMPS.prefix
     page: dict[str, str] = {}
     page_bytes = 0
-    for key in sorted(values, key=lambda key: (not key.startswith(STATE_PREFIX), key)):
+    for key in sorted(values, key=lambda key: (not key.startswith(STATE_PREFIX), key.startswith(record_prefixes), key)):
         byte_count = len((key + values[key]).encode())
         if len(page) == MAX_RESTORED_KEY_COUNT or page_bytes + byte_count > MAX_RESTORED_BYTES:
             yield page
