@@ -104,6 +104,10 @@ new controller committed nothing for 13 s. A member's removal had just timed out
 so etcd itself was probably stalled, which is a documented limit. The logs could not prove that, because the recovery was
 silent until its first commit. It now logs each attempt, and waits 10 s instead of 2 s for its registry reads.
 
+A removal that times out and stalls all of etcd is the symptom of finding 9 in [chaos](chaos.md). At that time a survivor whose report was late,
+as on a loaded machine, counted as having no stalled connection. That was fixed a day later, with
+`test_rejoining_member_keeps_its_old_id_while_a_survivors_report_times_out`. That it caused this stall is likely, but not proven.
+
 ## An alert recorded in the older store
 
 The cluster test failed in 2 of 6 runs with a settled record whose ticks were not all saved. The logs showed the active

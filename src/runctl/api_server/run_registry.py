@@ -69,8 +69,6 @@ class RunRegistry:
         self._dumps = RecordCache(self._context.store, DUMPS)
 
     async def _read_control(self) -> ControlRecord:
-        # An older store lacks the latest runs, and an export would call their data `not_requested`.
-        await self._context.get_service(StoreGuard).verify_store()
         control, version = (await self._context.store.get_keys([CONTROL.prefix, REGISTRY_VERSION.prefix])).entries
         if version.value != self._registry_version:
             self._registry_version = version.value
@@ -78,10 +76,17 @@ class RunRegistry:
         return CONTROL.decode(control.value) if control.value else ControlRecord()
 
     async def list_runs(self) -> list[RunRecord]:
+        # An older store lacks the latest runs, and an export would call their data `not_requested`.
+        return await self._context.get_service(StoreGuard).read_verified(self._read_runs)
+
+    async def list_dumps(self) -> list[DumpRecord]:
+        return await self._context.get_service(StoreGuard).read_verified(self._read_dumps)
+
+    async def _read_runs(self) -> list[RunRecord]:
         control = await self._read_control()
         return await self._runs.list_records(list(control.runs.values()), control.last_run_number)
 
-    async def list_dumps(self) -> list[DumpRecord]:
+    async def _read_dumps(self) -> list[DumpRecord]:
         control = await self._read_control()
         return await self._dumps.list_records(list(control.dumps.values()), control.last_dump_number)
 
@@ -91,11 +96,7 @@ async def read_control(context: ApiContext) -> ControlRecord:
 
 
 async def read_numbered_record(context: ApiContext, table: Table[RecordT], number: int) -> RecordT:
-    record, _ = await context.read_record(table, number)
-    if record is None:
-        # An older store lacks the record until it is recovered, which can happen during the verification.
-        await context.get_service(StoreGuard).verify_store()
-        record, _ = await context.read_record(table, number)
+    record, _ = await context.get_service(StoreGuard).read_verified(lambda: context.read_record(table, number))
     if record is None:
         noun = "run" if table.prefix == RUNS.prefix else "dump"
         raise NotFoundError(f"unknown {noun} {number}; see `runctl get {noun}s`")
@@ -103,6 +104,10 @@ async def read_numbered_record(context: ApiContext, table: Table[RecordT], numbe
 
 
 async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
+    return await context.get_service(StoreGuard).read_verified(lambda: _read_snapshot(context, records))
+
+
+async def _read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
     rebuild, archive_rebuild = (await context.store.get_keys([REBUILD.prefix, ARCHIVE_REBUILD.prefix])).entries
     rebuild_tick = MAX_TICK if rebuild.value is None else REBUILD.decode(rebuild.value)
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]

@@ -1,27 +1,41 @@
-"""Keeps the API from changing a store that is older than the cluster.
+"""Keeps the API from changing, or answering from, a store that is older than the cluster.
 
 Whenever contact with etcd was lost, the store is compared with what the active controller has seen. Until it passes,
-commands and restores are refused, and alerts take the direct path to the agents and are numbered later.
+commands, restores and reads of runs and dumps are refused, and alerts take the direct path and are numbered later.
 """
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from runctl.api_server.context import ApiContext
-from runctl.etcd.keys import SPEC
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.keys import RECOVERY, SPEC
 from runctl.etcd.store import STORE_PROBE_INTERVAL_S, StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import ControlRecord
 from runctl.protocol.membership import GetMarks
-from runctl.runs.tables import CONTROL
+from runctl.runs.tables import CONTROL, REBUILD, REGISTRY_VERSION
 from runctl.transport.errors import TransportError
+
+ResultT = TypeVar("ResultT")
+
+MAX_READ_ATTEMPT_COUNT = 3
 
 
 class _SpecHeader(msgspec.Struct):
     """Decoding a whole spec would delay an alert."""
 
     generation: int = 0
+
+
+class RecoveryState(NamedTuple):
+    # The logs or the archive's catalogue are being rebuilt, so a range that cannot be read may still be intact.
+    is_in_progress: bool
+    # Each recovery changes it.
+    registry_version: bytes | None
 
 
 class StoreGuard:
@@ -56,6 +70,21 @@ class StoreGuard:
         ):
             raise StoreUnavailableError("it is older than the cluster, and is being recovered")
         self._verified_discontinuity_count = discontinuity_count
+
+    async def read_verified(self, read: Callable[[], Awaitable[ResultT]]) -> ResultT:
+        """Return what `read` has got from a current store. A read that waits for etcd can be answered by a new one."""
+        for _ in range(MAX_READ_ATTEMPT_COUNT):
+            discontinuity_count = self._context.store.count_discontinuities()
+            await self.verify_store()
+            result = await read()
+            if discontinuity_count == self._context.store.count_discontinuities():
+                return result
+        raise StoreUnavailableError(f"contact was lost during each of {MAX_READ_ATTEMPT_COUNT} attempts to read it")
+
+    async def read_recovery_state(self) -> RecoveryState:
+        keys = [table.prefix for table in (REGISTRY_VERSION, RECOVERY, REBUILD, ARCHIVE_REBUILD)]
+        version, *markers = (await self.read_verified(lambda: self._context.store.get_keys(keys))).entries
+        return RecoveryState(any(entry.value is not None for entry in markers), version.value)
 
     async def commit_verified(self, transaction: Transaction) -> TransactionResult:
         await self.verify_store()

@@ -28,6 +28,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
+from runctl.api_server.store_guard import StoreGuard
 from runctl.archive.read_cache import ReadCache
 from runctl.archive.source import (
     MAX_LOGS_PER_READ,
@@ -159,6 +160,8 @@ def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:
 
 
 async def _verify_selection(context: ApiContext, selection: DataSelection) -> VerificationReport:
+    guard = context.get_service(StoreGuard)
+    recovery_state = await guard.read_recovery_state()
     plan, logs = await build_read_plan(context, context.get_service(DataService).source, selection)
     locations: FileLocations = {}
 
@@ -183,10 +186,13 @@ async def _verify_selection(context: ApiContext, selection: DataSelection) -> Ve
             group.create_task(verify_logs(ordered_logs[index : index + batch_size]))
             for index in range(0, len(ordered_logs), batch_size)
         ]
+    results = [result for task in tasks for result in task.result()]
+    unreadable = next((result for result in results if result.is_unreadable), None)
+    if unreadable and (recovery_state.is_in_progress or await guard.read_recovery_state() != recovery_state):
+        raise UnavailableError(f"etcd is being recovered, and {unreadable.violations[-1]}; see `runctl status`")
     report = VerificationReport(pending_ticks=plan.count_pending_ticks(), is_final=plan.is_final)
-    for task in tasks:
-        for result in task.result():
-            report.add_report(VerificationReport.model_validate(result))
+    for result in results:
+        report.add_report(VerificationReport.model_validate(result))
     return report
 
 
