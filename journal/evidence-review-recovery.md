@@ -20,7 +20,7 @@ unless a row links to a bug with a test.
 | `ArchiveRecovery._repeat_releases` | Releases a file again | No. It needs a logged release with the same SHA-256, and no copy may exist. |
 | `CopyReconciler._withdraw_if_lost` | Withdraws an untrimmed file | No. It waits until every cell has restored its trims. |
 | `ReleaseService._release_files` | Deletes files | Yes, with [unloaded](bug-restored-runs-are-not-loaded.md) or missing records. Both fixed. |
-| `plan_restore` | Ends open records, and adds losses and tags | Yes, [before the recovery](bug-restore-ends-open-run.md) and [after a deletion](bug-restore-revives-deleted-records.md). Both fixed. A cleared archive loss of a released file can still return if the restore precedes the restored trims. |
+| `plan_restore` | Ends open records, and adds losses and tags | Yes, [before the recovery](bug-restore-ends-open-run.md) and [after a deletion](bug-restore-revives-deleted-records.md). Both fixed. |
 | `commit_command` | Any command, such as `apply` | Yes, on an older store. [Fixed](bug-commands-precede-recovery.md). |
 | `EtcdSupervisor._discard_data` | Discards a member's disk | Only beside a quorum, without a usable log, or on an operator's command. The directory stays as `data.previous`. |
 | `EtcdSupervisor._try_cold_start` | Founds an empty store | Yes, from an old bundle. [Fixed](bug-wiped-member-founds-second-store.md). |

@@ -9,7 +9,10 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from runctl.etcd.archive_tables import CATALOGUE, RESTORED_OFFSITE_COPIES
+from runctl.api.errors import CommandRefusedError
+from runctl.api_server.run_tags import find_untagged_runs
+from runctl.config.changes import list_unsafe_changes
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD, CATALOGUE, RESTORED_OFFSITE_COPIES
 from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
 from runctl.etcd.shift_tables import (
     ALARM_HISTORY,
@@ -24,11 +27,13 @@ from runctl.etcd.shift_tables import (
     TOKENS,
 )
 from runctl.etcd.store import ABSENT_REVISION, LIST_TIMEOUT_S, Entry, Store, Transaction
-from runctl.model.archive import iterate_log_ranges
+from runctl.model.archive import build_archive_rebuild, iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, ControlRecord, RunRecord
 from runctl.model.gaps import LogGap
+from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import MAX_RECORD_COUNT
+from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.coverage import iterate_logs
 from runctl.runs.live_time_records import LIVE_TIME
@@ -68,17 +73,44 @@ def decode_restored_values(values: Mapping[str, str]) -> dict[str, tuple[Table[A
     return records
 
 
+def explain_incompatible_spec(running: ClusterSpec, restored: ClusterSpec) -> str | None:
+    """Agents adopt the store's spec and cache it, so one for other servers would stop the control plane for good."""
+    for kind in (NodeKind.ETCD, NodeKind.CONTROLLER):
+        if {node.name for node in running.list_nodes(kind)} != {node.name for node in restored.list_nodes(kind)}:
+            return f"other servers have the {kind} role"
+    for server in running.servers:
+        other = restored.servers_by_name.get(server.name)
+        if other is None or (other.host, other.data_host, other.base_port) != (
+            server.host,
+            server.data_host,
+            server.base_port,
+        ):
+            return f"server {server.name} is missing or has another address"
+    return next((cause.partition(";")[0] for cause in list_unsafe_changes(running, restored)), None)
+
+
 class RestorePlan(NamedTuple):
     transaction: Transaction
     restored_key_count: int
 
 
-async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any]], backup_tick: Tick) -> RestorePlan:
-    keys = [SPEC.prefix, CONTROL.prefix, REBUILD.prefix, *records]
+async def plan_restore(
+    store: Store, records: Mapping[str, tuple[Table[Any], Any]], backup_tick: Tick, running_spec: ClusterSpec
+) -> RestorePlan:
+    keys = [SPEC.prefix, CONTROL.prefix, REBUILD.prefix, ARCHIVE_REBUILD.prefix, *records]
     stored = {entry.key: entry for entry in (await store.get_keys(keys)).entries}
     stored_spec = stored[SPEC.prefix].value
     spec = SPEC.decode(stored_spec) if stored_spec else records.get(SPEC.prefix, (SPEC, None))[1]
+    if spec and not stored_spec and (cause := explain_incompatible_spec(running_spec, spec)):
+        raise CommandRefusedError(
+            f"the backup's configuration does not fit this installation: {cause}; "
+            "use `runctl apply -f FILE` with this installation's file, and then restore again"
+        )
     opposite_tags = await _read_opposite_tags(store, records)
+    removed_tag_keys: set[str] = set()
+    if any(table is RUN_TAGS and stored[key].value is None for key, (table, _) in records.items()):
+        events = {key: event for key, (table, event) in records.items() if table is EVENTS}
+        removed_tag_keys.update(map(RUN_TAGS.build_key, await find_untagged_runs(store, events)))
     entries, _ = await store.get_range(TRIMS.prefix, TRIMS.prefix_end, timeout_s=LIST_TIMEOUT_S)
     trimmed_ticks = {parse_log_key(TRIMS, key): TRIMS.decode(value) for key, value, _ in entries if value}
     losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, (table, gap) in records.items() if table is LOSSES]
@@ -93,7 +125,7 @@ async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any
         if table in (CONFIGS, CONFIG_FILES):
             # The newest stored configuration counts as the applied one.
             return key > table.build_key(spec.generation if spec else 0)
-        return key in opposite_tags and opposite_tags[key].value is not None
+        return key in removed_tag_keys or (key in opposite_tags and opposite_tags[key].value is not None)
 
     for key, (table, record) in records.items():
         current = None if (value := stored[key].value) is None else table.decode(value)
@@ -114,6 +146,8 @@ async def plan_restore(store: Store, records: Mapping[str, tuple[Table[Any], Any
     if restored_records:
         control = CONTROL.decode(puts.get(CONTROL.prefix) or stored[CONTROL.prefix].value or b"{}")
         puts |= _plan_recovery(restored_records, control, trimmed_ticks, stored[REBUILD.prefix])
+        if running_spec.list_nodes(NodeKind.ARCHIVER):
+            puts |= _plan_archive_rebuild(restored_records, trimmed_ticks, stored[ARCHIVE_REBUILD.prefix])
     compares = {
         key: stored[key].revision if key in stored else ABSENT_REVISION for key in puts.keys() - {RECOVERY.prefix}
     }
@@ -156,6 +190,18 @@ def _plan_recovery(
     rebuild_tick = min(oldest.start_tick, REBUILD.decode(rebuild.value) if rebuild.value else MAX_TICK)
     evidence = "it lacked runs or dumps of a backup"
     return {RECOVERY.prefix: RECOVERY.encode(evidence), REBUILD.prefix: REBUILD.encode(rebuild_tick)}
+
+
+def _plan_archive_rebuild(
+    records: list[CaptureRecord], trimmed_ticks: Mapping[LogId, Tick], entry: Entry
+) -> dict[str, bytes]:
+    """Have the trimmed ticks of `records` examined again. Without them, files may list these as `not_requested`."""
+    start_tick = min(record.start_tick for record in records)
+    if all(tick <= start_tick for tick in trimmed_ticks.values()):
+        return {}
+    rebuild = ARCHIVE_REBUILD.decode(entry.value) if entry.value else build_archive_rebuild(trimmed_ticks)
+    examined_ticks = {log: min(rebuild.get_examined_tick(*log), start_tick) for log in trimmed_ticks}
+    return {ARCHIVE_REBUILD.prefix: ARCHIVE_REBUILD.encode(build_archive_rebuild(examined_ticks))}
 
 
 def _merge_control(backup: ControlRecord, current: ControlRecord | None) -> ControlRecord:

@@ -19,7 +19,7 @@ from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.hdf5_writer import FORMAT_VERSION
 from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges
 from runctl.model.formats import decode_versioned
-from runctl.model.gaps import LogGap
+from runctl.model.gaps import GapReason, LogGap
 from runctl.node.files import sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy
 
@@ -139,12 +139,13 @@ class FileRepository:
             return None
 
     def read_losses(self, file: ArchiveFile) -> list[LogGap]:
+        """The result includes `not_requested` ranges, which are lost if a run or dump turns out to request them."""
         with contextlib.closing(Hdf5Reader(self.get_path(file.name))) as reader:
             return [
                 LogGap(slot, stream, gap)
                 for slot, stream, _, _ in iterate_log_ranges(file.stream, file.ranges)
                 for gap in reader.list_gaps(slot, stream)
-                if gap.reason.is_loss
+                if gap.reason.is_loss or gap.reason is GapReason.NOT_REQUESTED
             ]
 
     def measure_space(self, limit_bytes: int | None) -> tuple[int, int]:

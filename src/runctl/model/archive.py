@@ -65,7 +65,7 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     dump_numbers: tuple[int, ...] = ()
     state: FileState = FileState.STORED
     offsite_copy: OffsiteCopy | None = None
-    # Only in a release log: the losses that the deleted file listed.
+    # Only in a release log: the losses and `not_requested` ranges that the deleted file listed.
     losses: tuple[ArchiveLoss, ...] = ()
 
     @property

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from runctl.api.errors import ApiError
+from runctl.api.errors import ApiError, UnavailableError
 from runctl.api.schemas.data import DataSelection
 from runctl.model.identifiers import NodeKind
 from tests.cluster.store.test_older_store import read_epochs, repeat_until_accepted
@@ -69,9 +69,14 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     cluster.inject_fault("power-loss", "site/surface")
     cluster.inject_fault("rollback-disk", *etcd_targets)
     wait_for_new_epochs(cluster, epochs)
-    verification = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=2)))
-    assert (verification.ok, verification.released_ticks) == (False, 0)
-    assert client.get_run(2).pending_ticks
+    assert repeat_until_accepted(lambda: client.get_run(2)).pending_ticks
+
+    def is_verification_refused():
+        with pytest.raises(UnavailableError) as error:
+            client.verify_data(DataSelection(run=2))
+        return "etcd is being recovered" in str(error.value) or "has not learned" in str(error.value)
+
+    wait_until(is_verification_refused, 60)
 
     for path in list_surface_paths(cluster) if are_files_destroyed else ():
         path.unlink()

@@ -14,7 +14,7 @@ from runctl.archive.repository import read_released_files
 from runctl.controller.run.archive.recovery import ArchiveRecovery
 from runctl.controller.run.archive.release_logs import ReleaseLogs
 from runctl.etcd.keys import LOSSES
-from runctl.model.archive import ArchiveRebuild
+from runctl.model.archive import ArchiveLoss, ArchiveRebuild
 from runctl.model.gaps import Gap, GapReason
 from runctl.protocol.archive import CheckArchiveVolume, CopyState
 from runctl.transport.connection import Router
@@ -158,3 +158,17 @@ async def test_archiver_with_an_unreadable_release_log_fails_the_volume_check(tm
     (tmp_path / "released.jsonl").mkdir()
     with pytest.raises(RefusedError, match=r"released\.jsonl"):
         await archiver.check_volume(None, CheckArchiveVolume())
+
+
+@run_in_loop
+async def test_restored_loss_of_a_file_that_was_released_since_is_dropped(tmp_path):
+    surface = Surface()
+    repository, *_ = connect_archivers(surface, tmp_path)
+    await publish_file(repository, FILE)
+    await repository.delete_copy(FILE.name, is_released=True)
+    loss = ArchiveLoss(FILE.stream, FILE.ranges, GapReason.STORAGE_LOST)
+    await surface.losses.commit_losses({FILE.name: loss, "destroyed.hdf5": loss})
+    recovery = await start_recovery(surface)
+    await recovery._releases.read_logs()
+    await recovery.reconcile_catalogue()
+    assert list(surface.losses.get_losses()) == ["destroyed.hdf5"]

@@ -25,7 +25,7 @@ from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.gap_groups import group_gaps
 from runctl.api_server.run_registry import RunRegistry, read_control, read_numbered_record, read_snapshot
-from runctl.api_server.run_tags import add_tag, read_tags
+from runctl.api_server.run_tags import TAG_EVENT_KIND, add_tag, describe_tag_removal, read_tags
 from runctl.api_server.run_views import (
     build_exclusion_info,
     build_partition_info,
@@ -107,7 +107,7 @@ async def tag_run(context: Context, principal: Operator, request: TagRunRequest)
         info = build_run_info(context.spec, run, (await read_snapshot(context, [run])).iterate_missing(run))
         key, removal_key = RUN_TAGS.build_key(run.number), REMOVED_RUN_TAGS.build_key(run.number)
         if request.tag == "none":
-            message = f"removed the tag of run {run.number}: {request.reason}"
+            message = describe_tag_removal(run.number) + request.reason
             puts = {removal_key: REMOVED_RUN_TAGS.encode(principal.name)}
             return Decision(info, message, puts=puts, deletes=[key], event_run_number=run.number)
         record = RunTagRecord(request.tag, request.reason, principal.name)
@@ -116,7 +116,7 @@ async def tag_run(context: Context, principal: Operator, request: TagRunRequest)
         info = add_tag(info, {run.number: record})
         return Decision(info, message, puts=puts, deletes=[removal_key], event_run_number=run.number)
 
-    return await commit_command(context, principal, "run_tagged", request, RunInfo, decide_tag)
+    return await commit_command(context, principal, TAG_EVENT_KIND, request, RunInfo, decide_tag)
 
 
 @router.get("/runs/{number}")

@@ -110,7 +110,7 @@ async def restore_keys(context: Context, principal: ConfirmedExpert, request: Re
     for _ in range(MAX_ATTEMPT_COUNT):
         # Before the recovery, an open run is absent from the store, and would be added as one that has ended.
         await guard.verify_store()
-        transaction, key_count = await plan_restore(context.store, records, request.tick)
+        transaction, key_count = await plan_restore(context.store, records, request.tick, context.spec)
         result = RestoreResult(restored_key_count=key_count)
         if request.dry_run or not transaction.puts:
             return result

@@ -65,7 +65,8 @@ class ArchiveLossRecorder:
 
         await self._work.run_for_keys(collect_change, sorted(names), WorkPriority.ARCHIVE)
         for name in [name for name, loss in changes.items() if loss is None]:
-            if restore_losses and not await restore_losses(self._catalogue.files[name]):
+            file = self._catalogue.files.get(name) or self._copies.releases.logged_files[name]
+            if restore_losses and not await restore_losses(file):
                 del changes[name]
         if changes:
             await self.commit_losses(changes)
@@ -106,6 +107,9 @@ class ArchiveLossRecorder:
 
     def _assess_file(self, name: str) -> ArchiveLoss | None:
         file, loss = self._catalogue.files.get(name), self._view.get(name)
+        if file is None and name in self._copies.releases.logged_files:
+            # A lost file is withdrawn instead of released, so this loss was cancelled, and comes from a backup.
+            return None
         if file is None or file.state is not FileState.STORED:
             return loss and replace(loss, reason=GapReason.STORAGE_LOST)
         if any(view.is_current for view in self._pool.list_holders(file)):

@@ -17,6 +17,7 @@ from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
+from runctl.controller.run.archive.skipped_ticks import list_skipped_losses
 from runctl.controller.servers.membership import Membership
 from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
@@ -227,7 +228,10 @@ class ArchiveRecovery:
         await self._index_losses(losses or [])
         return losses is not None
 
-    async def _index_losses(self, losses: list[LogGap]) -> None:
+    async def _index_losses(self, gaps: list[LogGap]) -> None:
+        skipped = [row for row in gaps if not row.gap.reason.is_loss]
+        losses = [row for row in gaps if row.gap.reason.is_loss]
+        losses += await list_skipped_losses(self._store.etcd, self._membership.spec, skipped)
         puts = sorted((await plan_missing_losses(self._store.etcd, losses)).items())
         for index in range(0, len(puts), KEYS_PER_TRANSACTION):
             batch = dict(puts[index : index + KEYS_PER_TRANSACTION])
