@@ -15,6 +15,7 @@ from tests.support.controllers import (
 )
 from tests.support.progress import LONGER_THAN_RING_S, start_capturing, start_dumping, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots, wait_for_moves
+from tests.support.run_checks import send_numbered_alert
 from tests.support.storage_cluster import get_condition_keys
 from tests.support.waiting import wait_until
 
@@ -212,7 +213,7 @@ def test_capacity_is_known_before_a_dump_and_survives_a_controller_restart(clust
     # Nothing is measured during a dump, so the next controller can only have read the rates from etcd.
     config["dump"]["duration_s"] = 100
     cluster.client.apply_config(format_document(config), "cluster.yaml")
-    number = cluster.client.send_alert(is_drill=True).number
+    number = send_numbered_alert(cluster.client, is_drill=True).number
     cluster.inject_fault("kill", *list_process_targets(cluster.spec, NodeKind.CONTROLLER))
     wait_until(lambda: [row for row in cluster.client.list_capacity() if row.margin < 1])
     cluster.client.cancel_drill(number)

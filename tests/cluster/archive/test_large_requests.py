@@ -1,6 +1,6 @@
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.archive import MAX_RELEASE_TARGETS, ReleaseRequest, ReleaseResult
-from tests.support.run_checks import wait_for_dump
+from tests.support.run_checks import send_numbered_alert, wait_for_dump
 from tests.support.waiting import wait_until
 
 
@@ -18,7 +18,7 @@ def test_release_that_repeats_a_dump_does_not_stall_the_controller(start_cluster
             print(error, client.get_status().reasons)
             return None
 
-    wait_for_dump(cluster, client.send_alert().number)
+    wait_for_dump(cluster, send_numbered_alert(client).number)
     expected = wait_until(lambda: release_dumps([1]))
     term = client.get_status().term
     assert release_dumps([1] * MAX_RELEASE_TARGETS).kept.keys() == expected.kept.keys() != set()

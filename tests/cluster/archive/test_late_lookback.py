@@ -9,6 +9,7 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import convert_tick_to_time, to_ticks
 from tests.support.archive import assert_tiling, read_records, wait_until_archived
 from tests.support.promises import check_promises
+from tests.support.run_checks import send_numbered_alert
 from tests.support.waiting import wait_until
 
 
@@ -29,7 +30,7 @@ def test_late_lookback_reaches_followers_exports_and_the_archive(start_cluster, 
     following = ThreadPoolExecutor(1).submit(follow_until, follower, drill.start_tick + to_ticks(1))
     # Slot 0 reads the look-back in a later epoch than that of the data after it.
     client.move_slots([0])
-    number = client.send_alert(trigger_time=convert_tick_to_time(drill.start_tick - to_ticks(2))).number
+    number = send_numbered_alert(client, trigger_time=convert_tick_to_time(drill.start_tick - to_ticks(2))).number
     wait_until(lambda: client.get_dump(number).state == "complete")
     dump, selection = client.get_dump(number), DataSelection(dump=number)
     assert dump.start_tick == drill.start_tick - to_ticks(3)

@@ -18,6 +18,7 @@ from tests.support.archive import assert_tiling, read_records
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_until_saved
 from tests.support.promises import check_cluster_headroom
+from tests.support.run_checks import send_numbered_alert
 from tests.support.waiting import wait_until
 
 
@@ -114,7 +115,7 @@ def test_bad_selection_is_refused_and_writes_nothing(cluster, paused_run, tmp_pa
 
 def test_export_of_a_dump_in_progress_says_that_ticks_are_pending(cluster, tmp_path):
     # The reply has no dump number if etcd is slow. A repeat of the alert has it once the alert is recorded.
-    dump = wait_until(lambda: (result := cluster.client.send_alert("drill", is_drill=True)).number and result)
+    dump = send_numbered_alert(cluster.client, "drill", is_drill=True)
     result = run_cli(cluster, "export", "--dump", dump.number, "--output", tmp_path)
     cluster.client.cancel_drill(dump.number)
     assert "still pending" in result.stderr

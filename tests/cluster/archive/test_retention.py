@@ -17,6 +17,7 @@ from tests.support.controllers import (
 )
 from tests.support.progress import wait_until_saved
 from tests.support.promises import check_cluster_headroom
+from tests.support.run_checks import send_numbered_alert
 from tests.support.waiting import wait_until
 
 
@@ -82,7 +83,7 @@ def test_dump_is_readable_from_its_capture_until_its_release(start_cluster, tmp_
 
     cluster.inject_fault("power-loss", "site/surface")
     wait_until_saved(cluster, client.start_run().start_tick + to_ticks(3))
-    dump = client.send_alert()
+    dump = send_numbered_alert(client)
     # The dump's last file is due 1.5 s after its end, and an archiver can start sooner than that.
     wait_until_saved(cluster, dump.stop_tick + to_ticks(1.5))
     run = client.stop_run()
@@ -161,7 +162,7 @@ def test_release_keeps_what_a_run_a_dump_or_a_late_alert_still_needs(start_clust
     release = ["release", "--run", run.number, "--reason", "test run"]
     assert "has not ended" in run_cli(cluster, *release, expected_code=1).stderr
     wait_until_saved(cluster, run.start_tick + to_ticks(2))
-    dump = client.send_alert()
+    dump = send_numbered_alert(client)
     files = wait_until_archived(cluster, client.stop_run().stop_tick)
 
     assert "no file" in run_cli(cluster, "release", files[0].name, "typo", "--reason", "x", expected_code=2).stderr

@@ -13,7 +13,7 @@ from tests.support.cli import run_cli_json
 from tests.support.controllers import colocate_active_controllers, format_targets, wait_for_active_controllers
 from tests.support.progress import start_capturing, wait_for_capture
 from tests.support.promises import RESUME_BOUND_S, check_promises, count_moves, list_moved_slots, list_owned_slots
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import wait_for_dump, wait_for_dump_number, wait_for_run
 from tests.support.storage_cluster import get_condition_keys
 from tests.support.waiting import wait_until
 
@@ -38,7 +38,7 @@ def check_row_loss_in_dump(cluster):
     timeout_s = fault_time + RESUME_BOUND_S - time.monotonic()
     wait_until(lambda: list_moved_slots(cluster, initial_slots) >= orphans, timeout_s)
 
-    assert wait_for_dump(cluster, alert.number).state == "complete"
+    assert wait_for_dump(cluster, wait_for_dump_number(cluster.client, alert)).state == "complete"
     check_promises(cluster)
     assert count_moves(cluster, initial_slots) == dict.fromkeys(orphans, 1)
 

@@ -14,7 +14,7 @@ from tests.support.cli import run_cli, run_cli_json
 from tests.support.declared_processes import declare_processes
 from tests.support.progress import start_capturing, wait_for_capture
 from tests.support.promises import check_promises, list_moved_slots, list_owned_slots
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import send_numbered_alert, wait_for_dump, wait_for_run
 from tests.support.waiting import wait_until
 
 RECORDER_PROGRAM = """
@@ -59,7 +59,7 @@ def test_data_of_both_cells_is_followed_exported_archived_verified_and_released(
     payload_bytes = sum(len(payload) for records in exported_logs.values() for _, _, payload in records)
     assert (report["ok"], report["lost_ticks"], report["payload_bytes"]) == (True, "0", payload_bytes)
 
-    drill = wait_for_dump(cluster, client.send_alert(is_drill=True).number)
+    drill = wait_for_dump(cluster, send_numbered_alert(client, is_drill=True).number)
     assert 0 < run_cli_json(cluster, "describe", "dump", drill.number)["min_ring_headroom_s"] < 10
     check_promises(cluster)
     run_cli(cluster, "release", "--run", run.number, "--reason", "on tape", "--force")

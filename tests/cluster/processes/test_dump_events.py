@@ -10,6 +10,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import list_process_targets
 from tests.support.declared_processes import build_shell_process, wait_for_replicas
 from tests.support.promises import check_promises
+from tests.support.run_checks import send_numbered_alert
 from tests.support.waiting import wait_until
 
 PULSER = """
@@ -94,9 +95,9 @@ def test_cancelled_drill_that_was_extended_ends_and_hides_no_later_dump(start_cl
         return [json.loads(line)["event"] for line in events_path.read_text().splitlines()]
 
     wait_for_replicas(cluster)
-    number = cluster.client.send_alert(is_drill=True).number
+    number = send_numbered_alert(cluster.client, is_drill=True).number
     wait_until(lambda: list_events() == ["dump_start"])
-    assert cluster.client.send_alert(is_drill=True).number == number
+    assert send_numbered_alert(cluster.client, is_drill=True).number == number
     cluster.client.cancel_drill(number)
     wait_until(lambda: list_events() == ["dump_start", "dump_end"])
     cluster.client.send_alert()

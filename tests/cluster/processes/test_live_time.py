@@ -16,6 +16,7 @@ from tests.support.cli import run_cli, run_cli_json
 from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replicas
 from tests.support.progress import get_present_tick
 from tests.support.promises import finish_captures
+from tests.support.run_checks import send_numbered_alert
 from tests.support.trigger import TRIGGER_PATH
 from tests.support.waiting import wait_until
 
@@ -112,7 +113,7 @@ def test_runs_pauses_and_dumps_cost_no_live_time(cluster):
     for send_command in (client.start_run, client.pause_run, client.resume_run, client.stop_run):
         send_command()
         time.sleep(1.5)
-    drill = client.send_alert(is_drill=True)
+    drill = send_numbered_alert(client, is_drill=True)
     time.sleep(3)
     run_cli(cluster, "cancel-drill", drill.number)
     check_no_dead_time(cluster, start_tick)

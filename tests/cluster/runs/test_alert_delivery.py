@@ -12,7 +12,7 @@ from runctl.model.ticks import to_ticks
 from runctl.sim.acknowledgements import read_acknowledged_alerts
 from tests.support.progress import sleep_until_tick
 from tests.support.promises import check_promises
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import send_numbered_alert, wait_for_dump, wait_for_run
 from tests.support.waiting import wait_until
 
 
@@ -24,7 +24,7 @@ def test_dump_is_complete_when_the_first_api_server_is_cut_off_from_the_cluster(
     cluster.inject_fault("network-partition", target, peers=[*peers, "role/frontend"])
     isolated_client = Client(replace(settings, endpoints=settings.endpoints[:1]), failover_timeout_s=0)
     with Client(settings) as client, isolated_client:
-        alert = client.send_alert("burst")
+        alert = send_numbered_alert(client, "burst")
         assert (alert.disposition, alert.number) == ("accepted", 1)
         assert alert.unconfirmed_slots == []
         with pytest.raises(OutcomeUnknownError, match="keeps trying"):

@@ -12,7 +12,7 @@ from runctl.model.ticks import to_seconds, to_ticks
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import sleep_until_tick
 from tests.support.promises import check_promises
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import send_numbered_alert, wait_for_dump, wait_for_run
 from tests.support.waiting import wait_until
 
 TWO_PARTITIONS = [{"name": "a", "modules": ["m1"]}, {"name": "b", "modules": ["m2"]}]
@@ -88,14 +88,14 @@ def test_alerts_are_deduplicated_extended_muted_and_defer_a_stop(start_cluster, 
         run_cli(cluster, "unmute", "snews")
         client.start_run()
         first = source.send_alert("first")
-    duplicate = client.send_alert("first")
+    duplicate = send_numbered_alert(client, "first")
     assert (duplicate.disposition, duplicate.number, duplicate.stop_tick) == ("duplicate", 1, first.stop_tick)
     assert client.stop_run(wait=False).deferred_action == "stop"
     assert client.exclude_slots([5], "later")[0].start_tick is None
     with pytest.raises(CommandRefusedError, match="not a drill"):
         client.cancel_drill(1)
     sleep_until_tick(cluster, first.accepted_tick + to_ticks(0.5))
-    extended = client.send_alert("second", datetime.now(UTC) + timedelta(days=1))
+    extended = send_numbered_alert(client, "second", datetime.now(UTC) + timedelta(days=1))
     assert (extended.number, extended.is_clamped, extended.stop_tick > first.stop_tick) == (1, True, True)
     assert send_file(alert_type="RETRACTION", id="first")["disposition"] == "retraction"
     run, dump = wait_for_run(cluster, 1), wait_for_dump(cluster, 1)
@@ -103,7 +103,7 @@ def test_alerts_are_deduplicated_extended_muted_and_defer_a_stop(start_cluster, 
     assert (dump.state, dump.saved_ticks) == ("complete", 24 * (dump.stop_tick - dump.start_tick))
     assert "m1=physics" in run_cli(cluster, "describe", "dump", 1, "--wait").stdout
 
-    drill = client.send_alert("first", is_drill=True)
+    drill = send_numbered_alert(client, "first", is_drill=True)
     client.cancel_drill(drill.number)
     cancelled = wait_for_dump(cluster, drill.number)
     assert (cancelled.is_drill, cancelled.stop_tick < drill.stop_tick) == (True, True)

@@ -18,7 +18,7 @@ from tests.support.controllers import (
 )
 from tests.support.progress import get_present_tick, read_acknowledged_ticks, sleep_until_tick
 from tests.support.promises import check_promises
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import wait_for_dump, wait_for_dump_number, wait_for_run
 from tests.support.waiting import wait_until
 
 SHORT_DUMP = {"dump.duration_s": 4, "dump.pretrigger_s": 1}
@@ -150,7 +150,7 @@ def test_wall_clock_step_during_a_dump_and_a_failover_changes_nothing(start_clus
     assert 0 < to_seconds(second.accepted_tick - first.accepted_tick) < 60
     stopped = client.stop_run(run_number=run.number)
     for alert in (first, second):
-        dump = wait_for_dump(cluster, alert.number)
+        dump = wait_for_dump(cluster, wait_for_dump_number(cluster.client, alert))
         assert dump.start_tick <= alert.accepted_tick - to_ticks(1)
         assert stopped.stop_tick >= dump.stop_tick >= alert.accepted_tick + to_ticks(4)
         assert dump.state == "complete"

@@ -10,6 +10,7 @@ from tests.support.controllers import (
 )
 from tests.support.progress import wait_for_capture
 from tests.support.promises import check_promises
+from tests.support.run_checks import send_numbered_alert
 from tests.support.storage_cluster import build_unarchived_config, get_condition_keys
 from tests.support.waiting import wait_until
 
@@ -62,7 +63,7 @@ def test_drain_waits_for_a_dump(start_cluster):
     client = cluster.client
     client.start_run()
     slot = client.list_slots()[0]
-    dump = client.send_alert()
+    dump = send_numbered_alert(client)
     client.drain_server(slot.server)
     wait_for_capture(cluster, 1)
     drain = client.get_drain(slot.server)

@@ -9,7 +9,7 @@ from runctl.model.identifiers import NodeKind, Stream
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.progress import wait_for_capture
 from tests.support.promises import check_promises
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import send_numbered_alert, wait_for_dump, wait_for_run
 from tests.support.waiting import wait_until
 
 
@@ -69,7 +69,7 @@ def test_store_goes_back_three_runs_during_a_run_and_a_dump(start_cluster):
     cluster.inject_fault("snapshot-disk", *list_etcd_targets(cluster))
     runs += take_runs(cluster, 2)
     open_run_number = start_run_with_new_epochs(cluster)
-    alert = cluster.client.send_alert()
+    alert = send_numbered_alert(cluster.client)
     epochs = read_epochs(cluster)
 
     cluster.inject_fault("power-loss", *list_etcd_targets(cluster))
@@ -121,7 +121,7 @@ def test_no_number_is_reused_after_a_blackout_that_rolls_back_the_controllers_to
         *(f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)),
     ]
     cluster.inject_fault("snapshot-disk", *targets)
-    dump = wait_for_dump(cluster, cluster.client.send_alert().number)
+    dump = wait_for_dump(cluster, send_numbered_alert(cluster.client).number)
     runs = take_runs(cluster, 3)
     epochs = read_epochs(cluster)
     log_range = LogRange(0, Stream.REDUCED, runs[0].start_tick, runs[0].stop_tick)
