@@ -9,7 +9,8 @@ token's control lock. A delayed attempt of a finished move undid a later move ba
 
 **Fix** `MoveSlots` has the command's key. Under the lock that orders moves, the controller refuses a command that has a
 result, and stores its own refusal as the result. If another cell or an earlier attempt may have moved slots, the result
-says so. A move whose controller never answers stays pending until it is repeated.
+says so. A move whose controller never answers stays pending until it is repeated or
+[abandoned](bug-pending-command-cannot-be-ended.md).
 
 **Test** `tests/simulation/test_move_results.py`.
 

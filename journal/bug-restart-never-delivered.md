@@ -7,8 +7,8 @@
 **Cause** The controller sent the request to the agent without waiting for a reply.
 
 **Fix** It waits for the agent's reply. Without one the outcome is unknown, and a repeat sends the request again unless a
-dump is in progress. A rolling restart already repeats its message until the PID changes. The event is still written
-when the command is committed.
+dump is in progress. A rolling restart already repeats its message until the PID changes. The event `process_restarted` is stored
+with the reply, and the command's transaction records `process_restart_requested`.
 
 **Test** `tests/unit/controller/test_restart_delivery.py` and `tests/unit/api/test_repeated_restart.py`.
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from runctl.etcd.shift_tables import COMMANDS, CommandRecord
 from runctl.etcd.store import Transaction
-from runctl.protocol.queries import MoveSlots
+from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.transport.errors import RefusedError
 from tests.simulation.scenario import run_script
 from tests.simulation.test_lost_move_events import read_origin
@@ -50,9 +50,6 @@ def test_delayed_attempt_of_a_finished_move_does_not_undo_a_move_back():
     run_script(play_script)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the repeat of a move with an unknown outcome undoes a later move back"
-)
 def test_retry_of_an_applied_move_without_a_result_does_not_undo_a_move_back():
     async def play_script(cluster, operator):
         origin = read_origin(cluster)
@@ -63,5 +60,20 @@ def test_retry_of_an_applied_move_without_a_result_does_not_undo_a_move_back():
         with contextlib.suppress(RefusedError):
             await operator.controller.call(message)
         assert read_origin(cluster).server == origin.server
+
+    run_script(play_script)
+
+
+def test_retry_of_an_applied_rebalance_without_a_result_does_not_undo_a_later_move():
+    async def play_script(cluster, operator):
+        message = RebalanceSlots("operator", COMMAND_KEY)
+        store_command(cluster)
+        await operator.controller.call(message)
+        await operator.controller.call(MoveSlots([0], None, "operator"))
+        moved = read_origin(cluster)
+        with pytest.raises(RefusedError, match="earlier attempt"):
+            await operator.controller.call(message)
+        assert read_origin(cluster) == moved
+        assert "failed" in [record.error_kind for record in cluster.read_table(COMMANDS).values()]
 
     run_script(play_script)

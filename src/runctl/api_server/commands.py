@@ -13,7 +13,7 @@ import time
 import zlib
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from msgspec.structs import replace
 
@@ -48,6 +48,7 @@ _BACKOFF_STEP_S = 0.005
 SLOW_COMMAND_TIMEOUT_S = 30.0
 # Stored as the result of an abandoned request, so that no delayed attempt of it can commit.
 _ABANDONED_RECORD = CommandRecord(fingerprint="abandoned", response="")
+_ABANDONED_MESSAGE = "the command was abandoned before a controller began it; use a new request ID"
 # The names of all files of a large release could otherwise exceed the limit of a transaction.
 _MAX_UNCOMPRESSED_LENGTH = 2**16
 
@@ -61,6 +62,10 @@ class Decision(Generic[ResponseT]):
     puts: Mapping[str, bytes] = field(default_factory=dict)
     deletes: Sequence[str] = ()
     event_run_number: RunNumber | None = None
+    # None means the command's kind.
+    event_kind: str | None = None
+    # Controllers carry the command out after `begin_command`, and it can be abandoned without effect until then.
+    is_delegated: bool = False
 
 
 async def commit_command(
@@ -124,42 +129,52 @@ async def complete_command(
     response_type: type[ResponseT],
     complete: Callable[[], Awaitable[ResponseT]],
     is_final: Callable[[ResponseT], bool] = lambda _: True,
+    build_event: Callable[[], Event] | None = None,
 ) -> ResponseT:
     """Take the steps that follow `commit_command`, and store the first final reply for every repeat of `request`.
 
     Each attempt calls `complete` until a reply is stored, so it must be idempotent. The command is committed, and
     another attempt may be completing it, so any error but CommandFailedError leaves the outcome unknown.
+    The event of `build_event` is stored together with a reply.
     """
     key_part = _digest_request_id(request.request_id)
     key = COMMANDS.build_key(key_part)
     record, revision = await context.read_record(COMMANDS, key_part)
     cause = "the command is recorded, but etcd did not confirm its result"
-    if record and not (record.final_response or record.error_kind):
-        result = None
+    if record and not record.is_finished:
+        result: dict[str, Any] = {}
+        puts = {}
         try:
             response = await complete()
             if not is_final(response):
                 return response
-            result = replace(record, final_response=_encode_response(response))
+            result = {"final_response": _encode_response(response)}
+            if build_event:
+                event = build_event()
+                puts[build_event_key(event)] = EVENTS.encode(event)
         except CommandFailedError as error:
-            result = replace(record, error_kind=error.kind, error_message=str(error))
+            result = {"error_kind": error.kind, "error_message": str(error)}
         except Exception as error:
             cause = str(translate_exception(error, is_command=True))
-        if result:
-            transaction = Transaction({key: revision}, {key: COMMANDS.encode(result)})
+        if result and record.is_delegated:
+            # `begin_command` has changed the record.
+            record, revision = await context.read_record(COMMANDS, key_part)
+        if result and record and not record.is_finished:
+            record = replace(record, **result)
+            transaction = Transaction({key: revision}, {**puts, key: COMMANDS.encode(record)})
             if (await context.store.commit(transaction)).outcome is Outcome.APPLIED:
-                return _decode_result(result, result.final_response, response_type)
+                return _decode_result(record, record.final_response, response_type)
         record, _ = await context.read_record(COMMANDS, key_part)
-    if not record or not (record.final_response or record.error_kind):
+    if not record or not record.is_finished:
         raise OutcomeUnknownError(cause)
     return _decode_result(record, record.final_response, response_type)
 
 
 async def abandon_command(context: ApiContext, principal: Principal, request_id: str) -> bool:
-    """Make every later attempt with `request_id` fail. Return False if the request has a result already."""
-    if await _abandon_transaction(context, principal, request_id):
+    """Make every later attempt with `request_id` fail. Return False if the request has, or may have, been applied."""
+    if await _abandon_record(context, principal, request_id):
         return True
-    await _abandon_transaction(context, principal, derive_second_request_id(request_id))
+    await _abandon_record(context, principal, derive_second_request_id(request_id))
     return False
 
 
@@ -168,15 +183,24 @@ def derive_second_request_id(request_id: str) -> str:
     return f"second/{_digest_request_id(request_id)}"
 
 
-async def _abandon_transaction(context: ApiContext, principal: Principal, request_id: str) -> bool:
+async def _abandon_record(context: ApiContext, principal: Principal, request_id: str) -> bool:
     key_part = _digest_request_id(request_id)
-    compares = await context.get_service(TokenRegistry).confirm_principal(principal)
-    puts = _build_result_puts(key_part, "abandoned", _ABANDONED_RECORD)
-    await context.store.commit(Transaction({**compares, COMMANDS.build_key(key_part): ABSENT_REVISION}, puts))
-    record, _ = await context.read_record(COMMANDS, key_part)
-    if record is None:
-        raise OutcomeUnknownError("etcd did not confirm the transaction")
-    return record == _ABANDONED_RECORD
+    key = COMMANDS.build_key(key_part)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        compares = await context.get_service(TokenRegistry).confirm_principal(principal)
+        record, revision = await context.read_record(COMMANDS, key_part)
+        if record is None:
+            puts = _build_result_puts(key_part, "abandoned", _ABANDONED_RECORD)
+        elif record.is_finished or not record.is_delegated:
+            return record == _ABANDONED_RECORD or record.error_message == _ABANDONED_MESSAGE
+        elif record.begun_by:
+            message = "the command was abandoned after a controller had begun it, so it may be applied, or partly"
+            puts = {key: COMMANDS.encode(replace(record, error_kind=CommandFailedError.kind, error_message=message))}
+        else:
+            refusal = replace(record, error_kind=CommandRefusedError.kind, error_message=_ABANDONED_MESSAGE)
+            puts = {key: COMMANDS.encode(refusal)}
+        await context.store.commit(Transaction({**compares, key: revision}, puts))
+    raise OutcomeUnknownError("etcd did not confirm the transaction")
 
 
 def build_command_key(request: CommandRequest) -> str:
@@ -199,13 +223,13 @@ async def _decide_result(
     if decision.event_message is not None:
         event = Event(
             time=time.time(),
-            kind=kind,
+            kind=decision.event_kind or kind,
             actor=principal.name,
             message=decision.event_message,
             run_number=decision.event_run_number,
         )
         puts[build_event_key(event)] = EVENTS.encode(event)
-    record = CommandRecord(fingerprint, _encode_response(decision.response))
+    record = CommandRecord(fingerprint, _encode_response(decision.response), is_delegated=decision.is_delegated)
     return record, Transaction(decision.compares, puts, decision.deletes)
 
 

@@ -19,6 +19,15 @@ class CommandRecord(Struct, frozen=True, omit_defaults=True):
     # The API error of a command that was refused or has failed.
     error_kind: str = ""
     error_message: str = ""
+    # The transaction has changed nothing, and controllers carry the command out.
+    is_delegated: bool = False
+    # Each of those adds its name before it changes anything: that of its cell, or "run".
+    begun_by: tuple[str, ...] = ()
+
+    @property
+    def is_finished(self) -> bool:
+        """For a command that continues after its transaction."""
+        return bool(self.final_response or self.error_kind)
 
 
 class TokenRecord(Struct, frozen=True, kw_only=True):

@@ -114,6 +114,8 @@ class RestartProcess(Request[Done]):
 
     name: str
     pid: int
+    # The operator's command, for the controller.
+    command_key: str | None = None
 
 
 class ProcessStatusList(Message):

@@ -8,7 +8,10 @@ from typing import Any, NamedTuple
 import pytest
 from msgspec.structs import replace
 
+from runctl.api.schemas.base import CommandRequest
+from runctl.api_server.commands import build_command_key
 from runctl.api_server.routes import load_route_modules
+from runctl.controller.command_guard import begin_command
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.shift_tables import ALARMS, COMMANDS, TOKENS
 from runctl.etcd.store import Entry, Transaction
@@ -158,6 +161,10 @@ CONTROLLER_REPLIES = {
 }
 
 
+def get_command_key(message):
+    return message.plan.command_key if hasattr(message, "plan") else message.command_key
+
+
 class Command:
     """Sends one request of the token `caller`. Another operator holds the control lock until `allow_request`."""
 
@@ -169,6 +176,7 @@ class Command:
         self.controller_changes = []
         self.is_allowed = False
         self.controller_error = None
+        self.is_controller_reachable = True
         status = ProcessStatus(name="dqm-0", kind=NodeKind.READOUT, server="s1", state=ProcessState.RUNNING, pid=7)
         api.router.add(GetProcesses, lambda *_: ProcessStatusList([status]))
         api.router.add(CheckDrain, lambda *_: None)
@@ -176,10 +184,13 @@ class Command:
         for message_type, _ in CONTROLLER_REPLIES.values():
             api.router.add(message_type, self._handle_message)
 
-    def _handle_message(self, _, message):
+    async def _handle_message(self, _, message):
         if not self.is_allowed:
             raise RefusedError("run 1 has not ended")
         if not getattr(message, "is_dry_run", False):
+            if not self.is_controller_reachable:
+                raise RefusedError("no controller is active", "unavailable")
+            await begin_command(self.api.store, get_command_key(message))
             self.controller_changes.append(message)
             if self.controller_error:
                 raise self.controller_error
@@ -301,4 +312,40 @@ def test_error_of_a_controller_that_may_have_acted_is_an_unknown_outcome(command
         command.controller_error = RefusedError("etcd confirmed only 0 of 1 changes", code)
         assert command.send_request()[0] == 504
     command.controller_error = None
+    assert command.send_request()[0] == 200
+
+
+def test_abandoned_command_is_not_applied_by_its_delayed_attempt(command):
+    command.allow_request()
+    results = []
+    reply = command.delay_commit(
+        lambda: results.extend([command.api.client.abandon_request("r1").is_abandoned, command.get_state()])
+    )
+    assert (reply[0], command.send_request()[0]) == (409, 409)
+    assert results == [True, command.get_state()]
+
+
+@pytest.mark.parametrize("command", CONTROLLER_REPLIES, indirect=True)
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_command_with_an_unknown_outcome_can_be_abandoned(command, has_begun):
+    command.allow_request()
+    command.is_controller_reachable, command.controller_error = has_begun, RefusedError("timeout", "unavailable")
+    assert command.send_request()[0] == 504
+    command.is_controller_reachable, command.controller_error = True, None
+    assert [command.api.client.abandon_request("r1").is_abandoned for _ in range(2)] == [not has_begun] * 2
+    assert (command.send_request()[0], len(command.controller_changes)) == ((502, 1) if has_begun else (409, 0))
+    with pytest.raises(RefusedError, match="no unfinished command"):
+        command.api.run_coroutine(begin_command(command.api.store, build_command_key(CommandRequest(request_id="r1"))))
+
+
+@pytest.mark.parametrize("command", ["/processes/{name}/restart", "/slots/move", "/slots/rebalance"], indirect=True)
+def test_repeat_of_a_command_with_an_unknown_outcome_respects_a_later_lock(command):
+    command.allow_request()
+    command.is_controller_reachable = False
+    assert command.send_request()[0] == 504
+    command.is_controller_reachable = True
+    command.lock_holder.acquire_lock()
+    status_code, body = command.send_request()
+    assert status_code == 504 and "day-shift has held" in body["message"] and not command.controller_changes
+    command.lock_holder.release_lock()
     assert command.send_request()[0] == 200

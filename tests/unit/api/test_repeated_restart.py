@@ -1,7 +1,5 @@
 """The retry of a `restart process` whose outcome is unknown."""
 
-import pytest
-
 from runctl.transport.errors import RefusedError
 from tests.unit.api.test_every_command import Command
 
@@ -16,10 +14,13 @@ def test_retry_restarts_nothing_during_a_dump(api):
     assert (command.send_request()[0], len(command.controller_changes)) == (504, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the event log lists a restart that reached no agent")
 def test_undelivered_restart_has_no_event(api):
     command = Command(api, "/processes/{name}/restart")
     command.allow_request()
     command.controller_error = RefusedError("the agent is unreachable")
     command.send_request()
     assert not api.client.list_events(kind="process_restarted")
+    command.controller_error = None
+    assert [command.send_request()[0] for _ in range(2)] == [200, 200]
+    for kind in ("process_restart_requested", "process_restarted"):
+        assert [event.actor for event in api.client.list_events(kind=kind)] == ["caller"]

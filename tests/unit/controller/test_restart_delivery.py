@@ -22,7 +22,7 @@ def test_restart_that_the_agent_does_not_acknowledge_is_not_confirmed():
     agents = AgentTable(store, membership, router)
     agents.send_spec_version(agent)
     agents.replicas["dqm-0"] = MagicMock(server="s1")
-    ProcessService(membership, router, agents, MagicMock(), MagicMock())
+    ProcessService(membership, router, agents, MagicMock(), MagicMock(), MagicMock())
     handler = dict(call.args for call in router.add.call_args_list)[RestartProcess]
 
     async def send_request():

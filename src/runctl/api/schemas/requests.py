@@ -12,6 +12,6 @@ class AbandonRequest(RequestModel):
 
 
 class AbandonResult(ResponseModel):
-    """`is_abandoned` is false if the command has a result already, which repeating the command returns."""
+    """`is_abandoned` is false if the command was decided or begun. Repeating the command then returns its result."""
 
     is_abandoned: bool

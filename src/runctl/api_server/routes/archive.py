@@ -121,7 +121,7 @@ async def mark_files_copied(context: Context, principal: Operator, request: Mark
     async def decide_marks() -> Decision[_MarkPlan]:
         message = replace(build_message(time.time()), is_dry_run=True)
         reply = await context.controller.call(message, SLOW_COMMAND_TIMEOUT_S)
-        return Decision(_MarkPlan(names=reply.names, time=message.copy.time))
+        return Decision(_MarkPlan(names=reply.names, time=message.copy.time), is_delegated=True)
 
     plan = await commit_command(context, principal, "files_copied", request, _MarkPlan, decide_marks)
 
@@ -140,7 +140,7 @@ async def release_files(context: Context, principal: Expert, request: ReleaseReq
     async def decide_release() -> Decision[_ReleasePlan]:
         reply = await context.controller.call(replace(message, is_dry_run=True), SLOW_COMMAND_TIMEOUT_S)
         sizes = {file.name: file.size_bytes for file in reply.released}
-        return Decision(_ReleasePlan(size_bytes_by_name=sizes, kept=reply.kept))
+        return Decision(_ReleasePlan(size_bytes_by_name=sizes, kept=reply.kept), is_delegated=True)
 
     if request.dry_run:
         return (await decide_release()).response.build_result({})

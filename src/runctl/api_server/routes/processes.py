@@ -21,12 +21,13 @@ from runctl.api.schemas.processes import (
 )
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.auth import Expert, Operator, Viewer
-from runctl.api_server.commands import Decision, commit_command, complete_command
+from runctl.api_server.commands import Decision, build_command_key, commit_command, complete_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.locks import check_all_control_locks, check_control_lock
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.process_tables import REPLICAS, RESTART
+from runctl.model.events import Event
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
 from runctl.model.processes import RestartRecord
@@ -129,13 +130,15 @@ async def restart_process(
         if control and control.is_dump_in_progress:
             raise CommandRefusedError(f"a dump is in progress; restart {name} when it has ended")
 
-    async def decide_restart() -> Decision[ProcessInfo]:
-        status = await _fetch_status(context, name)
+    async def check_locks() -> dict[str, int]:
         replica, _ = await context.read_record(REPLICAS, name)
         if replica and replica.process.partition:
-            compares = await check_control_lock(context, principal, [replica.process.partition])
-        else:
-            compares = await check_all_control_locks(context, principal)
+            return await check_control_lock(context, principal, [replica.process.partition])
+        return await check_all_control_locks(context, principal)
+
+    async def decide_restart() -> Decision[ProcessInfo]:
+        status = await _fetch_status(context, name)
+        compares = await check_locks()
         await check_no_dump()
         if status.pid is None:
             raise CommandRefusedError(f"process {name} is not running: its state is {status.state}")
@@ -143,7 +146,10 @@ async def restart_process(
             raise CommandRefusedError(
                 f"process {name} has already restarted: its PID is {status.pid}, not {request.pid}"
             )
-        return Decision(_describe_process(status), f"restarted process {name}", compares)
+        message = f"requested a restart of process {name}"
+        return Decision(
+            _describe_process(status), message, compares, event_kind="process_restart_requested", is_delegated=True
+        )
 
     process = await commit_command(
         context, principal, "process_restarted", request, ProcessInfo, decide_restart, path_parameters=[name]
@@ -151,12 +157,18 @@ async def restart_process(
 
     async def send_restart() -> ProcessInfo:
         assert process.pid is not None
+        await check_locks()
         await check_no_dump()
         # A retry sends this again. The agent ignores it if the process no longer has that PID.
-        await context.controller.call(RestartProcess(name, process.pid))
+        await context.controller.call(RestartProcess(name, process.pid, build_command_key(request)))
         return process
 
-    return await complete_command(context, request, ProcessInfo, send_restart)
+    def build_event() -> Event:
+        return Event(
+            time=time.time(), kind="process_restarted", actor=principal.name, message=f"restarted process {name}"
+        )
+
+    return await complete_command(context, request, ProcessInfo, send_restart, build_event=build_event)
 
 
 @router.get("/restart")

@@ -12,5 +12,5 @@ router = APIRouter()
 
 @router.post("/requests/abandon")
 async def abandon_request(context: Context, principal: Operator, request: AbandonRequest) -> AbandonResult:
-    """Refuse the command with this request ID from now on, unless it has a result already."""
+    """Refuse the command with this request ID from now on. This undoes nothing that it has done."""
     return AbandonResult(is_abandoned=await abandon_command(context, principal, request.request_id))

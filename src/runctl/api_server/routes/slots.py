@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
+from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import check_slots_exist, list_slot_partitions, resolve_server
 from runctl.api_server.auth import Operator, Viewer
 from runctl.api_server.commands import (
@@ -111,11 +112,11 @@ async def move_slots(context: Context, principal: Operator, request: MoveRequest
         plan = await _read_origins(context, request.slots)
         # Every cell must accept its part before any cell moves a slot.
         await context.controller.call(replace(build_message(plan), is_dry_run=True), SLOW_COMMAND_TIMEOUT_S)
-        return Decision(plan, compares=compares)
+        return Decision(plan, compares=compares, is_delegated=True)
 
     plan = await commit_command(context, principal, "move", request, _MovePlan, decide_moves)
     message = replace(build_message(plan), command_key=build_command_key(request))
-    return await _complete_moves(context, request, plan, message)
+    return await _complete_moves(context, principal, request, plan, message)
 
 
 @router.post("/slots/rebalance")
@@ -126,16 +127,25 @@ async def rebalance_slots(context: Context, principal: Operator, request: Comman
         partitions = list_slot_partitions(context.spec, context.spec.slots_by_id)
         compares = await check_control_lock(context, principal, partitions)
         await context.controller.cells.call_all_cells(GetLeadership(), SLOW_COMMAND_TIMEOUT_S)
-        return Decision(_MovePlan(), compares=compares)
+        return Decision(_MovePlan(), compares=compares, is_delegated=True)
 
     plan = await commit_command(context, principal, "rebalance", request, _MovePlan, decide_moves)
-    return await _complete_moves(context, request, plan, RebalanceSlots(principal.name, build_command_key(request)))
+    message = RebalanceSlots(principal.name, build_command_key(request))
+    return await _complete_moves(context, principal, request, plan, message)
 
 
 async def _complete_moves(
-    context: ApiContext, request: CommandRequest, plan: _MovePlan, message: MoveSlots | RebalanceSlots
+    context: ApiContext,
+    principal: Principal,
+    request: CommandRequest,
+    plan: _MovePlan,
+    message: MoveSlots | RebalanceSlots,
 ) -> MoveResult:
     async def send_message() -> MoveResult:
+        # A repeat can come long after the command's transaction.
+        slots = context.spec.slots_by_id.keys()
+        moved_slots = slots & message.slots if isinstance(message, MoveSlots) else slots
+        await check_control_lock(context, principal, list_slot_partitions(context.spec, moved_slots))
         return MoveResult.model_validate(await context.controller.call(message, SLOW_COMMAND_TIMEOUT_S))
 
     if plan.moves is not None:

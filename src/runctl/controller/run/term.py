@@ -211,7 +211,7 @@ class RunTerm(ActiveTerm):
         )
         absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents)
         failures = FailureRecorder(store, membership, agents, absences.observe_failure)
-        service = ProcessService(membership, self.router, agents, replicas, self.work)
+        service = ProcessService(membership, self.router, agents, replicas, self.work, store.etcd)
         self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
         self._drain_blocker_sources.append(replicas.list_drain_blockers)
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]

@@ -42,7 +42,6 @@ export const buildMoveCommand = (slots = "") => ({
   fields: [buildSlotsField(slots), { name: "target_server", label: "Target server (optional)" }],
   path: "/slots/move",
   needsController: true,
-  isIrrevocable: true,
   describeResult: describeMoves,
 });
 
@@ -52,6 +51,5 @@ export const REBALANCE_COMMAND = {
   description: "Slots are spread evenly over the usable servers, with no gap.",
   path: "/slots/rebalance",
   needsController: true,
-  isIrrevocable: true,
   describeResult: describeMoves,
 };

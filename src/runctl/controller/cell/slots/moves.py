@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 from runctl.capacity.placement import SlotLoad, place_slots, plan_rebalance
 from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.table import SlotTable
-from runctl.controller.command_guard import check_command_unfinished, record_command_failure
+from runctl.controller.command_guard import begin_command, record_command_failure
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.model.health import format_names, format_slots
@@ -41,13 +41,15 @@ class MoveService:
         async with self._lock:
             if request.excluded_servers and len(self._membership.cluster_spec.cells) > 1:
                 await self._borrow_room(request)
-            command = await check_command_unfinished(self._store.etcd, request.command_key)
-            finished_moves = self._find_finished_moves(request)
+            attempt = await begin_command(self._store.etcd, request.command_key, self._membership.cell)
             try:
+                finished_moves = self._find_finished_moves(request, attempt.is_repeat)
                 placement = self._plan_moves(request, finished_moves)
             except RefusedError as error:
-                may_have_effect = request.is_partial or bool(self._list_superseded_origins(request))
-                await record_command_failure(self._store, command, error.reason, may_have_effect)
+                may_have_effect = request.is_partial or (
+                    attempt.is_repeat and bool(self._list_superseded_origins(request))
+                )
+                await record_command_failure(self._store, attempt, error.reason, may_have_effect)
                 raise
             if request.is_dry_run:
                 return SlotMoveList([])
@@ -102,14 +104,15 @@ class MoveService:
         origins = (origin for origin in request.origins if origin.slot in self._membership.spec.slots_by_id)
         return [origin for origin in origins if self._table.get_record(origin.slot).epoch > origin.epoch]
 
-    def _find_finished_moves(self, request: MoveSlots) -> dict[SlotId, SlotMove]:
+    def _find_finished_moves(self, request: MoveSlots, is_repeat: bool) -> dict[SlotId, SlotMove]:
         """A grant compares the revision of the record that is read here, so each origin is moved at most once."""
         moves = {}
         for origin in self._list_superseded_origins(request):
             record, server = self._table.get_record(origin.slot), self._find_server(origin.slot)
-            if server == origin.server:
+            # After an earlier attempt, a new lease on the same server may be that of a later move back.
+            if server == origin.server and (not is_repeat or server is None or server == request.target_server):
                 continue
-            if server is None or request.target_server not in (None, server):
+            if server is None or server == origin.server or request.target_server not in (None, server):
                 raise RefusedError(
                     f"a failover or another command gave slot {origin.slot} a new lease (epoch {record.epoch}, server "
                     f"{server}) after this request's first attempt; to move it again, use a new request ID"
@@ -119,8 +122,12 @@ class MoveService:
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         async with self._lock:
-            await check_command_unfinished(self._store.etcd, request.command_key)
+            attempt = await begin_command(self._store.etcd, request.command_key, self._membership.cell)
             placement = self._plan_rebalance()
+            if attempt.is_repeat and placement:
+                reason = "an earlier attempt has begun this rebalance, and a second one could undo a later move"
+                await record_command_failure(self._store, attempt, reason, may_have_effect=True)
+                raise RefusedError(reason)
             return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
 
     def _plan_rebalance(self) -> dict[SlotId, str]:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
-from runctl.controller.command_guard import check_command_unfinished
+from runctl.controller.command_guard import begin_command
 from runctl.controller.run.archive.lookup import FileLookup
 from runctl.controller.run.archive.losses import ArchiveLossRecorder
 from runctl.controller.run.cells import CellMonitor
@@ -55,7 +55,7 @@ class ReleaseService:
     async def _select_files_to_change(self, selection: FileSelection, plan: FilePlan | None) -> list[ArchiveFile]:
         """Call this with the catalogue's lock."""
         if plan:
-            await check_command_unfinished(self._store.etcd, plan.command_key)
+            await begin_command(self._store.etcd, plan.command_key)
             # An earlier attempt may have released some of the files.
             selection = FileSelection(tuple(name for name in plan.names if name in self._catalogue.files))
         spans = await self._lookup.select_spans(selection)

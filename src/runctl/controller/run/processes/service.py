@@ -3,10 +3,12 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from runctl.controller.command_guard import begin_command
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.replicas import ReplicaReconciler
 from runctl.controller.servers.membership import Membership
 from runctl.controller.work_queue import WorkPriority, WorkQueue
+from runctl.etcd.store import Store
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
@@ -35,6 +37,7 @@ class ProcessService:
     _agents: AgentTable
     _replicas: ReplicaReconciler
     _work: WorkQueue
+    _store: Store
 
     def __post_init__(self) -> None:
         # Health is asked for far more often than processes change. The key is the spec's and the plan's generation.
@@ -84,6 +87,7 @@ class ProcessService:
         server = self._get_status(request.name).server
         if server is None or not self._agents.is_reachable(server):
             raise RefusedError(f"the agent of process {request.name} is unreachable; see `runctl get servers`")
+        await begin_command(self._store, request.command_key)
         try:
             await self._agents.call_agent(server, request, RESTART_TIMEOUT_S)
         except UnreachableError as error:

@@ -4,7 +4,13 @@ import contextlib
 import time
 from collections.abc import Callable, Iterator
 
-from runctl.api.errors import CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError
+from runctl.api.errors import (
+    CommandFailedError,
+    CommandRefusedError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import parse_slots
@@ -35,7 +41,7 @@ def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[Ackno
         else:
             _send_command(cluster.client, action)
     # NotFoundError: a declared process has exited since it was observed.
-    except (CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError) as error:
+    except (CommandFailedError, CommandRefusedError, NotFoundError, OutcomeUnknownError, UnavailableError) as error:
         return str(error)
     except SimulationError as error:
         # The target may hold nothing to corrupt.
