@@ -12,6 +12,7 @@ anything was stored under its own.
 **Fix:** The error `failed` has status 502 and exit code 4, and clients do not retry it. The first transaction of `run start`, under its
 own request ID, either opens the run or begins the configure. A second one opens the run after that, `abandon` prevents it too, and its
 refusal is a failure if the first changed the partition. A refusal of a request that follows a change in the same command is an unknown outcome.
+An alert that is captured no longer gets status 404 if its dump cannot be read for the reply.
 
 Exit code 3 was rejected for these results, because it tells a script to repeat the command, which would never end.
 

@@ -1,10 +1,11 @@
 """An alert succeeds only when writers hold it, and its trigger is the time at which the sender acted."""
 
 import time
+from unittest.mock import patch
 
 import pytest
 
-from runctl.api.errors import OutcomeUnknownError
+from runctl.api.errors import NotFoundError, OutcomeUnknownError
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.protocol import runs
 from runctl.protocol.windows import DeliverWindows, DeliveryReceipt
@@ -83,3 +84,9 @@ def test_reply_without_etcd_waits_only_once_for_unconfirmed_slots(api):
     result = api.client.send_alert("burst")
     assert (result.number, result.unconfirmed_slots) == (None, [12, 13, 14, 15])
     assert synced_connections and len(synced_connections) == len(set(synced_connections))
+
+
+def test_captured_alert_is_not_refused_if_its_dump_cannot_be_described(api):
+    api.client.send_alert("first")
+    with patch("runctl.api_server.routes.alerts.describe_dump", side_effect=NotFoundError("unknown dump 1")):
+        assert api.client.send_alert("second").number == 1

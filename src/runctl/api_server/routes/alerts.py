@@ -11,7 +11,7 @@ from typing import Annotated
 from fastapi import APIRouter, Depends, Query, Request
 from msgspec.structs import asdict, replace
 
-from runctl.api.errors import BadInputError, NotFoundError, UnauthenticatedError
+from runctl.api.errors import ApiError, BadInputError, NotFoundError, UnauthenticatedError
 from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.dumps import (
     AlertRequest,
@@ -219,7 +219,8 @@ async def _fetch_progress(
     dump = get_mirrored_control(context).dumps.get(number) if number else None
     is_new_dump = disposition is Disposition.ACCEPTED and dump is not None and dump.alert_count == 1
     if number and not is_new_dump:
-        with contextlib.suppress(TimeoutError, StoreUnavailableError):
+        # The alert is captured, so no error here may report a refusal, as after a rollback that has lost the dump.
+        with contextlib.suppress(TimeoutError, StoreUnavailableError, ApiError):
             async with asyncio.timeout(_PROGRESS_TIMEOUTS_S[disposition]):
                 description = await describe_dump(context, principal, number)
             names = {"state", "start_tick", "stop_tick", "lost_ticks", "pending_ticks"}
