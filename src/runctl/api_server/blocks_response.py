@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
+from runctl.api.schemas.base import TRY_NEXT_HEADER
 from runctl.api.schemas.data import BINARY_MEDIA_TYPE
 from runctl.model.blocks import Block, encode_blocks
 
@@ -13,8 +14,11 @@ WRITE_BYTES = 256 * 2**10
 
 
 class BlocksResponse(Response):
-    def __init__(self, blocks: Sequence[Block]) -> None:
+    def __init__(self, blocks: Sequence[Block], is_partial: bool = False) -> None:
+        """With `is_partial`, the client sends its next request to another API server."""
         headers = {"Content-Length": str(sum(block.size_bytes for block in blocks))}
+        if is_partial:
+            headers[TRY_NEXT_HEADER] = "1"
         super().__init__(headers=headers, media_type=BINARY_MEDIA_TYPE)
         self.blocks = blocks
 

@@ -11,7 +11,7 @@ from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.ticks import MAX_TICK, subtract_ranges
+from runctl.model.ticks import MAX_TICK, clip_ranges, subtract_ranges
 from runctl.node.signals import Signal
 from runctl.transport.errors import TransportError
 
@@ -33,12 +33,14 @@ class SavedTickWatcher:
     def __init__(self, source: DataSource) -> None:
         self.source = source
         self._waiters: dict[asyncio.Future[Logs], tuple[list[LogRange], Callable[[Logs], bool]]] = {}
+        # For each waiter, the latest logs that it did not accept.
+        self._latest_logs: dict[asyncio.Future[Logs], Logs] = {}
         self._waiter_added = Signal()
 
     async def wait_for_data(
         self, log_range: LogRange, timeout_s: float, include_pending: bool = False
     ) -> SavedLog | None:
-        """Return the log once the start of `log_range` is saved, or None after `timeout_s`.
+        """Return the log once the start of `log_range` is saved, or after `timeout_s`. None means it was not located.
 
         With `include_pending`, the start may also be pending, if a later tick is saved.
         """
@@ -52,7 +54,7 @@ class SavedTickWatcher:
         return (await self.wait_for_logs([log_range], has_data, timeout_s)).get((slot, stream))
 
     async def wait_for_logs(self, ranges: list[LogRange], is_ready: Callable[[Logs], bool], timeout_s: float) -> Logs:
-        """Return at least the logs of `ranges` once `is_ready` accepts them, or none after `timeout_s`."""
+        """Return at least the logs of `ranges` once `is_ready` accepts them, or the latest after `timeout_s`."""
         future: asyncio.Future[Logs] = asyncio.get_running_loop().create_future()
         if ranges:
             self._waiters[future] = ranges, is_ready
@@ -61,7 +63,8 @@ class SavedTickWatcher:
             await asyncio.wait([future], timeout=timeout_s)
         finally:
             self._waiters.pop(future, None)
-        return future.result() if future.done() else {}
+            latest_logs = self._latest_logs.pop(future, {})
+        return future.result() if future.done() else latest_logs
 
     async def run(self) -> None:
         while True:
@@ -80,6 +83,8 @@ class SavedTickWatcher:
                 for future, (_, is_ready) in waiters.items():
                     if not future.done() and is_ready(logs):
                         future.set_result(logs)
+                    elif future in self._waiters:
+                        self._latest_logs[future] = logs
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
@@ -100,9 +105,17 @@ def iterate_readable_ranges(logs: Logs, unread: Iterable[LogRange]) -> Iterator[
                 yield LogRange(slot, stream, *tick_range)
 
 
+def has_unlocated_range(logs: Logs, unread: Iterable[LogRange]) -> bool:
+    """Return whether a part of `unread` needs a controller that this API server has not reached."""
+    return any(
+        (log := logs.get((slot, stream))) is None or clip_ranges(log.unlocated_ranges, start_tick, end_tick)
+        for slot, stream, start_tick, end_tick in unread
+    )
+
+
 class SavedBatch(NamedTuple):
     blocks: list[Block]
-    # A read failed or is overdue. Another API server may reach its copies.
+    # A read failed or is overdue, or a range was not located. Another API server may reach its copies or controller.
     is_partial: bool
 
 

@@ -1,8 +1,15 @@
 """A declared process keeps a working API server."""
 
+import threading
+
+from runctl.api.schemas.replicas import FollowRequest
 from runctl.client.client import Client
+from runctl.model.gaps import Gap
+from runctl.model.identifiers import NodeKind
+from runctl.model.ticks import to_ticks
 from runctl.sdk.follower_state import decode_state
 from tests.support.declared_processes import wait_for_output
+from tests.support.progress import sleep_until_tick
 from tests.support.waiting import wait_until
 
 COUNTER = """
@@ -43,6 +50,28 @@ def test_follower_leaves_an_api_server_that_cannot_reach_storage(start_cluster):
         return all(ranges[0][0] > expected_tick for ranges in client.get_checkpoint("counter-0").unread.values())
 
     wait_until(has_passed_fault, timeout_s=60)
+
+
+def test_followers_leave_an_api_server_that_cannot_reach_the_controllers(start_cluster):
+    cluster = start_cluster("small", {"processes": []})
+    start_tick = cluster.client.start_run().start_tick
+    slot_client, batch_client = (Client.from_file(cluster.client_config_path) for _ in range(2))
+    records = slot_client.follow_slot(0, start_tick=start_tick)
+    assert next(records)
+    server = cluster.spec.list_nodes(NodeKind.API)[0].server
+    cluster.inject_fault("network-partition", f"server/{server.name}", peers=["role/controller"])
+    cluster.client.pause_run()
+    pause_tick = cluster.client.get_clock().present_tick
+    sleep_until_tick(cluster, pause_tick + to_ticks(0.5))
+    cluster.client.resume_run()
+
+    gaps = []
+    threading.Thread(
+        target=lambda: gaps.append(next(item for item in records if isinstance(item, Gap))), daemon=True
+    ).start()
+    [gap] = wait_until(lambda: gaps)
+    request = FollowRequest(unread={0: [(gap.start_tick, gap.end_tick)]}, wait_s=1)
+    assert wait_until(lambda: batch_client.read_unread_ranges(request))[0].gap_reason
 
 
 def test_running_process_sends_an_alert_after_every_api_server_has_moved(start_cluster, tmp_path):

@@ -29,6 +29,7 @@ from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
 from runctl.api_server.store_guard import StoreGuard
+from runctl.archive.following import has_unlocated_range
 from runctl.archive.read_cache import ReadCache
 from runctl.archive.source import (
     MAX_LOGS_PER_READ,
@@ -127,7 +128,8 @@ async def read_log(
         if pending and pending[0][0] == start_tick:
             blocks = [build_gap_block(slot, log_range.stream, Gap(*pending[0], GapReason.PENDING))]
     epochs = {slot: min_epoch}
-    return BlocksResponse([raise_epochs(block, epochs) for block in blocks])
+    is_partial = not blocks and has_unlocated_range({(slot, log_range.stream): log} if log else {}, [log_range])
+    return BlocksResponse([raise_epochs(block, epochs) for block in blocks], is_partial)
 
 
 @router.get("/data", response_class=Response, responses={200: {"content": {BINARY_MEDIA_TYPE: {}}}})

@@ -6,7 +6,6 @@ import time
 from fastapi import APIRouter, Response
 
 from runctl.api.errors import UnavailableError
-from runctl.api.schemas.base import TRY_NEXT_HEADER
 from runctl.api.schemas.data import BINARY_MEDIA_TYPE
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.api_server.auth import Viewer
@@ -14,7 +13,7 @@ from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
-from runctl.archive.following import SavedBatch, iterate_readable_ranges
+from runctl.archive.following import SavedBatch, has_unlocated_range, iterate_readable_ranges
 from runctl.model.blocks import Block, LogRange, raise_epochs
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, to_seconds
@@ -46,10 +45,7 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
             batch = await _read_saved_blocks(context, unread, request.wait_s)
     except TransportError as error:
         raise UnavailableError(str(error)) from error
-    response = BlocksResponse([raise_epochs(block, request.epochs) for block in batch.blocks])
-    if batch.is_partial:
-        response.headers[TRY_NEXT_HEADER] = "1"
-    return response
+    return BlocksResponse([raise_epochs(block, request.epochs) for block in batch.blocks], batch.is_partial)
 
 
 async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> SavedBatch:
@@ -61,7 +57,8 @@ async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s
     else:
         logs = await reads.saved.open_logs(unread)
     async with context.get_service(ReadQueues).log_reads.admit_read():
-        return await reads.batches.read_batch(logs, unread)
+        batch = await reads.batches.read_batch(logs, unread)
+    return batch._replace(is_partial=batch.is_partial or has_unlocated_range(logs, unread))
 
 
 async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
