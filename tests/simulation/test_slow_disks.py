@@ -11,7 +11,8 @@ from runctl.model.leases import WriterRole
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetHealth
 from tests.simulation import scenario
-from tests.simulation.test_fencing_rules import cut_nodes, cut_power
+from tests.simulation.faults import restart_nodes
+from tests.simulation.test_fencing_rules import cut_nodes, cut_power, is_listed
 from tests.simulation.test_storage_repair import check_copies, list_nodes, restart_with_disk, run_storage_script
 from tests.simulation.virtual_cluster import use_two_replicas
 
@@ -74,3 +75,18 @@ def test_repair_turns_to_other_nodes_if_the_wiped_one_takes_no_copy(is_disk_hung
             check_copies(cluster, extent, 2)
 
     run_storage_script(play_script)
+
+
+def test_lease_is_fenced_although_one_disk_hangs_and_another_node_has_restarted():
+    async def play_script(cluster, _operator):
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+        hung_disk = cluster.disks[lease.nodeset[0].node]
+        hung_disk.get_latency = lambda: 1.5 * DISK_CALL_TIMEOUT_S
+        await asyncio.sleep(2)
+        restart_nodes(cluster, [lease.nodeset[1].node])
+        await asyncio.sleep(DISK_CALL_TIMEOUT_S)
+        assert not is_listed(cluster, lease)
+        hung_disk.get_latency = lambda: 0.001
+        await asyncio.sleep(DISK_CALL_TIMEOUT_S)
+
+    scenario.run_script(play_script, edit_spec=use_two_replicas)

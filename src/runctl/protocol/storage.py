@@ -102,7 +102,7 @@ class FenceEntry(Struct, array_like=True, gc=False):
 
 class FenceReply(Message):
     boot_id: Incarnation
-    # For each entry, one inventory per stream. It includes every append that was admitted before the fence.
+    # For each entry, one inventory per stream. It includes every earlier append that is or will be acknowledged.
     results: list[list[LogInventory]]
 
 

@@ -11,7 +11,7 @@ from statistics import median_low
 from typing import Any, NamedTuple, TypeVar
 
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
-from runctl.model.timing import JITTER_S, MIN_TIMER_DELAY_S
+from runctl.model.timing import DISK_CALL_TIMEOUT_S, JITTER_S, MIN_TIMER_DELAY_S
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.storage import AppendResult
 from runctl.storage.batch import CommitBatch
@@ -38,6 +38,8 @@ MIN_DISK_BYTES_PER_S = 10e6
 LATENCY_WINDOW_S = 30.0
 SLOW_DISK_SAMPLE_INTERVAL_S = 2.0
 LATENCY_SAMPLE_COUNT = 5
+# A sync has no timeout, so a fence waits only for writes that are younger. Its controller is then still waiting.
+HUNG_WRITE_AGE_S = 2 / 3 * DISK_CALL_TIMEOUT_S
 
 
 class Rank(NamedTuple):
@@ -90,6 +92,8 @@ class GroupCommitter:
         self.commit_interval_s = 0.0
         self._next_commit_time = 0.0
         self.is_disk_failed = False
+        # How often `flush_writes` has returned without a hung write.
+        self.incomplete_flush_count = 0
         # Called after each commit, before its requests are answered.
         self.on_commit: Callable[[], None] = lambda: None
 
@@ -107,12 +111,16 @@ class GroupCommitter:
         return future
 
     async def flush_writes(self) -> None:
-        """Wait until every write that has been submitted is synced or has failed."""
+        """Wait until every write that has been submitted is synced or has failed, or until one is hung."""
         if pending := self._list_unfinished():
             self._queue.sort(key=attrgetter("rank"))
             self._queue = [write._replace(rank=FIRST_RANK) for write in self._queue]
             self.expedite_commit()
-            await self._commit_finished.wait_until(lambda: pending.isdisjoint(self._list_unfinished()))
+            timeout_s = max(0.0, HUNG_WRITE_AGE_S - self.measure_backlog_age())
+            if not await self._commit_finished.wait_until(
+                lambda: pending.isdisjoint(self._list_unfinished()), timeout_s
+            ):
+                self.incomplete_flush_count += 1
 
     def _list_unfinished(self) -> set[asyncio.Future[Any]]:
         return {write.future for write in self._list_unfinished_writes()}

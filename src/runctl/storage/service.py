@@ -84,7 +84,7 @@ class StorageService:
         write = (
             self.committer.submit_write(add_entries, payload_bytes, min(ranks, default=LAST_RANK)) if admitted else None
         )
-        return self._build_append_reply(entries, refusals, write)
+        return self._build_append_reply(entries, refusals, write, self.committer.incomplete_flush_count)
 
     def _check_entry(self, entry: AppendEntry) -> AppendResult | None:
         """Return the reason to refuse `entry`, or None."""
@@ -112,11 +112,17 @@ class StorageService:
         entries: list[AppendEntry],
         refusals: list[AppendResult | None],
         write: Awaitable[list[AppendResult]] | None,
+        incomplete_flush_count: int,
     ) -> AppendReply:
         loop = asyncio.get_running_loop()
         start_time = loop.time()
         write_results = iter(await write if write else ())
         results = [refusal or next(write_results) for refusal in refusals]
+        # A fence's answer may have omitted this append, so the ticks that it fenced must never count as saved (F2).
+        if incomplete_flush_count != self.committer.incomplete_flush_count:
+            results = [
+                self._fences.find_refusal(entry) or result for entry, result in zip(entries, results, strict=True)
+            ]
         fence_ticks = {
             index: self._fences.get_fence_tick((entries[index].slot, entries[index].stream))
             for index, result in enumerate(results)

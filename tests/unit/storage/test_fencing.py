@@ -149,3 +149,19 @@ async def test_highest_epoch_is_reported_at_once_and_is_durable_with_its_data_or
     node.disk.lose_power()
     await node.restart()
     assert await node.get_epochs() == {SLOT: 5}
+
+
+@run_in_loop
+async def test_hung_append_that_a_fence_omits_is_never_acknowledged(monkeypatch):
+    monkeypatch.setattr("runctl.storage.group_commit.HUNG_WRITE_AGE_S", 0.01)
+    disk = BlockingDisk()
+    disk.sync_allowed.set()
+    node = await start_storage(disk)
+    await node.append_chunks(build_chunk(0, 5))
+    disk.sync_allowed.clear()
+    entries = [node.build_entry([build_chunk(5, 9)]), node.build_entry([build_chunk(9, 12, epoch=2)], epoch=2)]
+    reply = asyncio.ensure_future(node.service.append_entries(Append(entries)))
+    inventory = await asyncio.wait_for(node.fence_log((0, 2)), 10)
+    assert [(held.start_tick, held.end_tick) for held in inventory.held] == [(0, 5)]
+    disk.sync_allowed.set()
+    assert (await reply).results == [AppendResult.STALE_EPOCH, AppendResult.SYNCED]
