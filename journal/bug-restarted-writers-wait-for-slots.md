@@ -13,10 +13,15 @@ work items, 21 slots still had no writer after 13 s, and 92 slot-seconds were lo
 **Fix.** A slot without an owner is endangered too, while a cabled process that has just returned has capacity. The same case now loses 7.5 slot-seconds, and at 6 ms nothing.
 The simulation charges by the item, so it overstates the gain. `lab` was not rerun.
 
-**Still open.** If the control plane stays down, a restarted writer gets no lease. Two designs were examined, and neither was built:
+**Still open.** If the control plane stays down, a restarted writer gets no lease. Two designs were examined:
 
 - It could resume its predecessor's leases. Two incarnations would then write under one epoch, against P2, and data that crashes a writer would do so in a loop without anyone to isolate it.
-- Each lease could come with a second epoch for the successor. That changes the slots' records, the fences and the order of epochs, and covers only one restart.
+- Each lease could reserve epochs for its successors. That keeps P2 and bounds such a loop. A prototype reserved three, kept the assignment and the schedule across a restart, and resumed after 1 s
+  without a controller. On virtual time it lost nothing when all writers restarted during a pause of the control plane, or without a quorum. It still failed the expected failure's case, in which the
+  outage and the restart come at the start of a run, probably because no writer had that run's schedule yet.
+
+The prototype was not finished. It changes every epoch that users see, to 1, 5, 9 and so on. It also needs a new field in each lease, because stored leases reserve nothing, a durable record of the used
+epochs on each readout server, the schedule from the agent, and matching changes of the audit. It is the design to build.
 
 [Proxies](bug-slow-writers-without-control-plane.md) do not help, because they need a live writer.
 
