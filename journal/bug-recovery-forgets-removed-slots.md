@@ -8,7 +8,7 @@ the module's files were withdrawn and every copy was deleted, while the dump sta
 **Cause.** A recovery rebuilds the slots that the configuration, etcd or a storage node knows. So nothing restored these logs' trims, and a file without a trim counts as
 still underground. The copies of a withdrawn file were deleted before any replacement existed.
 
-**Fix.** Before a recovery ends, the first cell recreates each such log, final and trimmed up to the end of its files and releases. The recovery then examines those
+**Fix.** Before a recovery ends, each such log is recreated by the cell that keeps its slot, final and trimmed up to the end of its files and releases. The recovery then examines those
 ticks like all others. Independently, a copy of a withdrawn file that may be intact stays until its ticks are trimmed, which proves that they were archived again.
 
 **Limit.** If a removed slot's only files return after the recovery has ended, they are kept and can be downloaded, but `export` fails until the next recovery. This comes from reading.

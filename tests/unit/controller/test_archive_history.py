@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -16,7 +17,7 @@ from runctl.controller.run.archive.release_logs import ReleaseLogs
 from runctl.etcd.keys import LOSSES
 from runctl.model.archive import ArchiveLoss, ArchiveRebuild
 from runctl.model.gaps import Gap, GapReason
-from runctl.protocol.archive import CheckArchiveVolume, CopyState
+from runctl.protocol.archive import CheckArchiveVolume, CopyState, RestoredLogs
 from runctl.transport.connection import Router
 from runctl.transport.errors import RefusedError
 from tests.support.storage_node import run_in_loop
@@ -79,7 +80,7 @@ async def test_release_records_reach_other_archivers_before_a_drain_ends_and_rea
     await publish_file(repository, FILE)
     await repository.delete_copy(FILE.name, is_released=True)
     parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
-    recovery = ArchiveRecovery(*parts)
+    recovery = ArchiveRecovery(*parts, AsyncMock(return_value=RestoredLogs(0)))
     await recovery._releases.read_logs()
     assert await drain_servers(surface, "a")
     task = asyncio.create_task(recovery.run())

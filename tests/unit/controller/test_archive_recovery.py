@@ -13,8 +13,9 @@ from runctl.etcd.store import Transaction
 from runctl.model.archive import ArchiveRebuild
 from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import Stream
-from runctl.protocol.archive import CopyState, FileCopy
+from runctl.protocol.archive import CopyState, FileCopy, RestoredLogs, RestoreRemovedLogs
 from runctl.protocol.archive_history import FileLosses, ReleaseLogPage
+from runctl.protocol.storage import Trim
 from runctl.transport.errors import UnreachableError
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
@@ -24,7 +25,7 @@ async def start_recovery(surface):
     await surface.store.commit(Transaction({}, {ARCHIVE_REBUILD.prefix: ARCHIVE_REBUILD.encode(ArchiveRebuild())}))
     surface.reconciler.trimmed_ticks[0, Stream.RAW] = FILE.end_tick
     parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
-    return ArchiveRecovery(*parts)
+    return ArchiveRecovery(*parts, AsyncMock(return_value=RestoredLogs(0)))
 
 
 def set_file_losses(surface, losses):
@@ -117,7 +118,7 @@ async def test_returned_file_cancels_a_loss_only_once_its_own_losses_are_indexed
 async def test_older_file_that_returns_cancels_the_loss_of_its_replacement():
     surface, older_file = await create_surface_with_trimmed_file(), build_file("older.hdf5", 0, 100)
     parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
-    recovery = ArchiveRecovery(*parts)
+    recovery = ArchiveRecovery(*parts, AsyncMock(return_value=RestoredLogs(0)))
     for view in surface.views:
         view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
     await recovery._releases.read_logs()
@@ -128,3 +129,14 @@ async def test_older_file_that_returns_cancels_the_loss_of_its_replacement():
     await recovery.reconcile_catalogue()
     assert surface.list_loss_reasons() == []
     assert surface.catalogue.locate_tick(0, Stream.RAW, 0)[0] == older_file
+
+
+@run_in_loop
+async def test_log_of_a_removed_slot_is_restored_by_the_cell_that_keeps_the_slot():
+    surface = Surface()
+    await surface.catalogue.commit_files({FILE.name: FILE})
+    recovery = await start_recovery(surface)
+    surface.reconciler.trimmed_ticks.clear()
+    recovery._membership = SimpleNamespace(spec=SimpleNamespace(slots_by_id={}, find_slot_cell=lambda _: 1))
+    await recovery._examine_trimmed_ticks(ArchiveRebuild())
+    recovery._call_cell.assert_awaited_once_with(1, RestoreRemovedLogs([Trim(0, Stream.RAW, FILE.end_tick)]))

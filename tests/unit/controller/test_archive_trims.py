@@ -24,6 +24,7 @@ async def test_trim_is_dropped_if_a_copy_fails_while_the_cell_plans(has_copy_fai
     surface = Surface()
     await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.PUBLISHED)
     cells = SimpleNamespace(
+        call_cell=call_cell,
         client=SimpleNamespace(call_cell=call_cell),
         list_current_summaries=lambda: {0: SimpleNamespace(is_reconciling=True)},
     )

@@ -12,7 +12,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import TRIMS
 from runctl.etcd.store import ABSENT_REVISION, Outcome
 from runctl.model.identifiers import Epoch, SlotId, Stream
-from runctl.model.leases import LogState
+from runctl.model.leases import SKIPPED_EPOCH_COUNT, LogState
 from runctl.model.ticks import Tick
 from runctl.protocol.archive import RestoredLogs, RestoreRemovedLogs
 from runctl.transport.connection import Connection
@@ -31,7 +31,7 @@ class RemovedLogRestorer:
             if self._is_forgotten(slot, stream, tick):
                 trims[slot][stream] = tick
         # The slot may be declared again. Its epochs are unknown, but the recovery has raised those of the others.
-        epoch = max((record.last_epoch for record in table.records.values()), default=Epoch(0))
+        epoch = Epoch(max([SKIPPED_EPOCH_COUNT, *(record.last_epoch for record in table.records.values())]))
         commits = []
         for slot, ticks in trims.items():
             if not table.is_busy(slot):

@@ -38,7 +38,6 @@ from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import CellId, NodeKind, Stream
 from runctl.model.slot_ranges import SlotRanges, expand_slots
-from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import MIN_TICK, Tick
 from runctl.protocol.archive import PlanArchive, WriteTask, list_stream_ranges
 from runctl.protocol.maintenance import DiskState
@@ -96,7 +95,7 @@ class ArchiveReconciler:
             self._pool,
             self.copies,
             self._losses,
-            lambda request: cells.call_cell(FIRST_CELL, request),
+            cells.call_cell,
         )
         lookup = FileLookup(
             self._catalogue, self._history, self._pool, self._losses, self._work, lambda: recovery.is_catalogue_complete

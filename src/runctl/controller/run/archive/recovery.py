@@ -35,7 +35,7 @@ from runctl.model.archive import (
 )
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.gaps import GapReason, LogGap
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import CellId, Stream
 from runctl.model.ticks import MIN_TICK, TickRange, clip_ranges, subtract_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
 from runctl.protocol.archive import CopyState, RestoredLogs, RestoreRemovedLogs, StreamRanges
@@ -56,8 +56,7 @@ class ArchiveRecovery:
     _pool: ArchiverPool
     _copies: CopyReconciler
     _losses: ArchiveLossRecorder
-    # Calls the cell to which all removed slots belong.
-    _call_first_cell: Callable[[RestoreRemovedLogs], Awaitable[RestoredLogs]] | None = None
+    _call_cell: Callable[[CellId, RestoreRemovedLogs], Awaitable[RestoredLogs]]
 
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(ARCHIVE_REBUILD)
@@ -190,14 +189,13 @@ class ArchiveRecovery:
     async def _restore_removed_logs(self) -> None:
         """No cell rebuilds a slot that is neither in the configuration nor on a storage node."""
         files = [file for file in self._catalogue.untrimmed_files.values() if file.state is not FileState.WITHDRAWN]
-        trims = [
-            Trim(*log, tick)
-            for log, ranges in sorted(collect_log_ranges([*files, *self._releases.list_ranges()]).items())
-            if log[0] not in self._membership.spec.slots_by_id
-            and (tick := max(end_tick for _, end_tick in ranges)) > self._copies.trimmed_ticks.get(log, MIN_TICK)
-        ]
-        if trims and self._call_first_cell:
-            reply = await self._call_first_cell(RestoreRemovedLogs(trims))
+        spec, trims = self._membership.spec, defaultdict[CellId, list[Trim]](list)
+        for log, ranges in sorted(collect_log_ranges([*files, *self._releases.list_ranges()]).items()):
+            tick = max(end_tick for _, end_tick in ranges)
+            if log[0] not in spec.slots_by_id and tick > self._copies.trimmed_ticks.get(log, MIN_TICK):
+                trims[spec.find_slot_cell(log[0])].append(Trim(*log, tick))
+        for cell, cell_trims in trims.items():
+            reply = await self._call_cell(cell, RestoreRemovedLogs(cell_trims))
             await self._store.mirror.wait_for_revision(reply.trims_revision)
 
     async def _restore_file_losses(self, ranges_by_log: Mapping[LogId, list[TickRange]]) -> None:
