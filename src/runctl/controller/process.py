@@ -85,8 +85,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
 
     def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
         """Return the head start that this controller gives to `peers` that would serve the term better."""
-        directives = self._mirror.get_view(DIRECTIVES).get() or Directives()
-        is_draining = self._node.node.server.name in directives.draining_servers
+        is_draining = self._node.node.server.name in self._membership.draining_servers
         is_starved = self._starvation.was_recently_starved and has_healthy_successor(
             peers, self._membership.alive_count
         )
@@ -123,6 +122,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
         self._mirror.clear_listeners()
         self._membership.change_listeners.clear()
         self._mirror.get_view(SPEC).listeners.append(self._apply_spec)
+        self._mirror.get_view(DIRECTIVES).listeners.append(self._apply_directives)
         self._terms.listeners.append(self._observe_term)
         self.rollback_detector.add_listeners()
 
@@ -149,6 +149,9 @@ class Controller(Router, ABC, Generic[DetectorT]):
         if spec and spec.generation >= self._membership.spec.generation:
             self._membership.set_spec(spec)
             self._clock.set_spec(spec)
+
+    def _apply_directives(self, _key: str, _old: Directives | None, directives: Directives | None) -> None:
+        self._membership.draining_servers = frozenset((directives or Directives()).draining_servers)
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
         if member := self._membership.record_registration(connection, registration):

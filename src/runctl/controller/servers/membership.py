@@ -87,6 +87,8 @@ class Membership:
         self.foreign_nodes: Set[str] = frozenset()
         self.borrowed_storage_nodes: Set[str] = frozenset()
         self.shares: dict[str, CapacityShare] = {}
+        # The controller keeps this current.
+        self.draining_servers: Set[str] = frozenset()
         self.set_spec(spec)
 
     def set_spec(self, spec: ClusterSpec) -> None:
@@ -191,7 +193,10 @@ class Membership:
         kinds = (NodeKind.AGENT,) if self.cell is None else CELL_KINDS
         daemons = (member for kind in kinds for member in self.list_members(kind))
         members = [*self.peers, *(member for member in daemons if member.node.server.name in self._data_server_racks)]
-        return 2 * sum(map(self.is_suspected, members)) < len(members)
+        # A drained server may be switched off, so its silence says nothing about this controller's network.
+        suspected = [member for member in members if self.is_suspected(member)]
+        drained_count = sum(member.node.server.name in self.draining_servers for member in suspected)
+        return 2 * (len(suspected) - drained_count) < len(members) - drained_count
 
     def is_silence_conclusive(self) -> bool:
         """Return whether a member that is not alive has failed. Otherwise this controller may have missed it."""
@@ -208,7 +213,10 @@ class Membership:
         if self.is_majority_reachable():
             return False
         members = (member for member in self.members.values() if member.is_alive and not self.is_suspected(member))
-        return is_silence_widespread(self._data_server_racks, {member.node.server.name for member in members})
+        heard_servers = {member.node.server.name for member in members}
+        off_servers = self.draining_servers - heard_servers
+        racks_by_server = {name: rack for name, rack in self._data_server_racks.items() if name not in off_servers}
+        return is_silence_widespread(racks_by_server, heard_servers)
 
     def is_isolated(self) -> bool:
         """Return whether the members that this controller hears are too few to save anything by themselves."""
