@@ -116,12 +116,7 @@ def kill_controller(cluster, name):
     cluster.kill_node(name)
 
 
-LOST_EVENT_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a controller that is killed loses the events that it has not yet stored"
-)
-
-
-@pytest.mark.parametrize("stop_controller", [end_term, pytest.param(kill_controller, marks=LOST_EVENT_MARK)])
+@pytest.mark.parametrize("stop_controller", [end_term, kill_controller])
 def test_move_is_logged_although_its_controller_stops_at_once(stop_controller):
     async def play_script(cluster, _operator):
         old_keys, owner = cluster.read_table(EVENTS).keys(), cluster.read_slot_record(1).owner

@@ -47,9 +47,6 @@ def test_move_whose_commit_reply_is_lost_has_an_event():
     check_move_event(lambda cluster: setattr(cluster.store, "lost_reply_count", 1))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a killed controller loses the events of its last decisions"
-)
 def test_move_whose_controller_is_killed_has_an_event():
     check_move_event(lambda cluster: cluster.kill_node(cluster.read_term(0).node))
 

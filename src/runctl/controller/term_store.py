@@ -8,11 +8,12 @@ from typing import Any
 from runctl.controller.batching import BatchCommitter
 from runctl.controller.servers.detector import ObserverClock
 from runctl.etcd.event_outbox import EventOutbox
-from runctl.etcd.keys import CELL_TERMS, DIRECTIVES, TERM, TermRecord
+from runctl.etcd.keys import CELL_TERMS, DIRECTIVES, EVENTS, TERM, TermRecord, build_event_key
 from runctl.etcd.mirror import Mirror, TableView
 from runctl.etcd.store import (
     ABSENT_REVISION,
     STORE_PROBE_INTERVAL_S,
+    Outcome,
     StoreUnavailableError,
     Transaction,
     TransactionResult,
@@ -39,6 +40,10 @@ def get_term_entry(mirror: Mirror, cell: CellId | None) -> tuple[TableView[TermR
         if cell is None
         else (mirror.get_view(CELL_TERMS), CELL_TERMS.build_key(cell))
     )
+
+
+def _log_event(event: Event) -> None:
+    logger.info("%s: %s", event.kind, event.message)
 
 
 class TermStore:
@@ -68,13 +73,32 @@ class TermStore:
     async def commit(self, transaction: Transaction) -> TransactionResult:
         """Commit under the guard of this term. The mirror shows the result when this returns."""
         compares = {**transaction.compares, **self.guards}
-        return await self.mirror.commit(Transaction(compares, transaction.puts, transaction.deletes), COMMIT_TIMEOUT_S)
+        guarded = Transaction(compares, transaction.puts, transaction.deletes)
+        result = await self.mirror.commit(guarded, COMMIT_TIMEOUT_S)
+        if result.outcome is Outcome.APPLIED:
+            for key, value in transaction.puts.items():
+                if key.startswith(EVENTS.prefix):
+                    _log_event(EVENTS.decode(value))
+        return result
+
+    def build_event_put(
+        self, kind: str, message: str, *, actor: str | None = None, **subjects: Any
+    ) -> dict[str, bytes]:
+        """Return an event for the transaction of the change that it reports, so that etcd has both or neither.
+
+        `subjects` are the optional fields of Event.
+        """
+        event = self._build_event(kind, message, actor, subjects)
+        return {build_event_key(event): EVENTS.encode(event)}
 
     def record_event(self, kind: str, message: str, *, actor: str | None = None, **subjects: Any) -> None:
-        """Add to the event log in the background. `subjects` are the optional fields of Event."""
-        logger.info("%s: %s", kind, message)
-        event = Event(time=time.time(), kind=kind, actor=actor or self.controller_name, message=message, **subjects)
+        """Log an observation that no transaction stores. It is lost if this process dies before etcd has it."""
+        event = self._build_event(kind, message, actor, subjects)
+        _log_event(event)
         self._events.add_event(event)
+
+    def _build_event(self, kind: str, message: str, actor: str | None, subjects: dict[str, Any]) -> Event:
+        return Event(time=time.time(), kind=kind, actor=actor or self.controller_name, message=message, **subjects)
 
     def has_term_ended(self) -> bool:
         return self.is_rolled_back or self._terms.revisions.get(self._term_key, ABSENT_REVISION) != self._term_revision

@@ -75,6 +75,14 @@ class Forecast(NamedTuple):
     unplaced_slots: tuple[SlotId, ...]
 
 
+def _list_granted_nodes(old: Borrower, new: Borrower) -> list[str]:
+    nodes = set(new.storage_nodes).difference(old.storage_nodes)
+    for node, share in new.shares.items():
+        if share.slot_count > old.shares.get(node, CapacityShare()).slot_count:
+            nodes.add(node)
+    return sorted(nodes)
+
+
 @dataclass(eq=False)
 class LoanReconciler:
     _cell: CellId
@@ -115,22 +123,26 @@ class LoanReconciler:
 
     def _observe_loans(self, _key: str, old_loans: Loans | None, new_loans: Loans | None) -> None:
         old, new = ((loans or {}).get(self._cell, Borrower()) for loans in (old_loans, new_loans))
-        granted_nodes = set(new.storage_nodes).difference(old.storage_nodes)
-        for node, share in new.shares.items():
-            if share.slot_count > old.shares.get(node, CapacityShare()).slot_count:
-                granted_nodes.add(node)
-        if granted_nodes:
+        if _list_granted_nodes(old, new):
             self._grant_time = self._clock.time
-            message = f"cell {self._cell} lacks capacity, and borrows {format_names(sorted(granted_nodes))}"
-            self._store.record_event("capacity_borrowed", message)
-        if returned_nodes := {*old.shares, *old.storage_nodes}.difference(new.shares, new.storage_nodes):
-            message = f"cell {self._cell} no longer borrows {format_names(sorted(returned_nodes))}"
-            self._store.record_event("capacity_returned", message)
         self._leases.queue_refresh()
         self._changed.notify()
 
+    def _build_event_puts(self, old_loans: Loans, new_loans: Loans) -> dict[str, bytes]:
+        puts: dict[str, bytes] = {}
+        for cell in sorted({*old_loans, *new_loans}):
+            old, new = old_loans.get(cell, Borrower()), new_loans.get(cell, Borrower())
+            if granted_nodes := _list_granted_nodes(old, new):
+                message = f"cell {cell} lacks capacity, and borrows {format_names(granted_nodes)}"
+                puts |= self._store.build_event_put("capacity_borrowed", message)
+            if returned_nodes := {*old.shares, *old.storage_nodes}.difference(new.shares, new.storage_nodes):
+                message = f"cell {cell} no longer borrows {format_names(sorted(returned_nodes))}"
+                puts |= self._store.build_event_put("capacity_returned", message)
+        return puts
+
     async def _commit_loans(self, loans: Loans) -> None:
-        transaction = Transaction({LOANS.prefix: self._view.get_revision()}, {LOANS.prefix: LOANS.encode(loans)})
+        puts = {LOANS.prefix: LOANS.encode(loans)} | self._build_event_puts(self._view.get() or {}, loans)
+        transaction = Transaction({LOANS.prefix: self._view.get_revision()}, puts)
         self._foreign_members.set_proposed_loans(loans)
         # A commit without an answer can still apply, until a repetition has been applied or refused.
         while (await self._store.commit(transaction)).outcome is Outcome.UNKNOWN:

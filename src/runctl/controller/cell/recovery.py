@@ -148,10 +148,11 @@ class CellRecovery:
         while not await self._retire_leases(deadline):
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
         await self._restore_losses()
+        message = "raised all numbers and epochs; the logs are rebuilt from storage"
+        puts = self._store.build_event_put("store_recovered", message)
         while self._orders.get(self._cell):
-            await self._store.commit(Transaction({}, deletes=[self._order_key]))
+            await self._store.commit(Transaction({}, puts, [self._order_key]))
         self._store.guards[self._order_key] = ABSENT_REVISION
-        self._store.record_event("store_recovered", "raised all numbers and epochs; the logs are rebuilt from storage")
 
     async def run(self) -> None:
         """End the term if a storage node that returns shows that the store is older. The next term recovers it."""

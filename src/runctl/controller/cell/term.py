@@ -155,7 +155,7 @@ class CellTerm(ActiveTerm):
             self.watchdog,
             lambda: self.store.directives,
             clock.get_confirmed_tick,
-            self.store.record_event,
+            self.store.build_event_put,
             can_commit=lambda: self.store.is_reachable and specs.get() is not None,
         )
         history = RequestIndex(history_schedule, self.membership.spec)

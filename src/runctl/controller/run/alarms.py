@@ -174,18 +174,18 @@ class AlarmReconciler:
             self._mismatch_counts[key] = 0
         if self._mismatch_counts[key] < required_count:
             return
-        history = {}
+        history: dict[str, bytes] = {}
         if new and is_transition and not condition:
             raised = self._raised_conditions.pop(key, new.condition)
             past = replace(new, condition=raised) if raised.exceeds_condition(new.condition) else new
             history[ALARM_HISTORY.build_key(int(now * 1e6), key)] = ALARM_HISTORY.encode(past)
         elif condition and is_transition:
             self._raised_conditions[key] = condition
+        if new and is_transition:
+            kind = "alarm_raised" if condition else "alarm_cleared"
+            history |= self._store.build_event_put(kind, f"{key}: {new.condition.cause}")
         if await self._store_alarm(key, new, history):
             self._mismatch_counts[key] = 0
-            if new and is_transition:
-                kind = "alarm_raised" if condition else "alarm_cleared"
-                self._store.record_event(kind, f"{key}: {new.condition.cause}")
 
     async def _store_alarm(self, key: str, alarm: Alarm | None, other_puts: dict[str, bytes]) -> bool:
         store_key = ALARMS.build_key(key)

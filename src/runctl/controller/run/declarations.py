@@ -9,7 +9,7 @@ from runctl.controller.run.cells import CellMonitor
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
-from runctl.etcd.store import Outcome, Transaction
+from runctl.etcd.store import Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import CellId, NodeKind
 from runctl.model.spec import FIRST_CELL, parse_storage_node
@@ -103,12 +103,11 @@ class DeclarationReconciler:
             return
         remaining = tuple(node for node in self._store.directives.lost_nodes if node not in nodes)
         puts = {key: DIRECTIVES.encode(replace(self._store.directives, lost_nodes=remaining))}
-        if (await self._store.commit(Transaction({key: revision}, puts))).outcome is not Outcome.APPLIED:
-            return
         for name in filter(archivers.__contains__, nodes):
             message = f"{name} works and is no longer declared lost"
-            self._store.record_event("archiver_readmitted", message, servers=(archivers[name],))
+            puts |= self._store.build_event_put("archiver_readmitted", message, servers=(archivers[name],))
         if nodes := [node for node in nodes if node not in archivers]:
             servers = tuple(sorted({name for node in nodes for name in parse_storage_node(node)}))
             message = f"{format_names(nodes)} works and is no longer declared lost"
-            self._store.record_event("storage_readmitted", message, servers=servers)
+            puts |= self._store.build_event_put("storage_readmitted", message, servers=servers)
+        await self._store.commit(Transaction({key: revision}, puts))

@@ -18,11 +18,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.capacity.placement import Candidate, SlotLoad
+from runctl.controller.batching import EventPart
 from runctl.controller.cell.slots.bottlenecks import BottleneckMonitor
 from runctl.controller.cell.slots.capacity import CapacityTracker
 from runctl.controller.cell.slots.eviction import Cause, ControllerView, SlotHistory, Statuses
 from runctl.controller.cell.slots.grants import retire_leases
-from runctl.controller.cell.slots.move_events import MoveRecorder, OwnerChange
+from runctl.controller.cell.slots.move_events import MoveEventBuilder, OwnerChange
 from runctl.controller.cell.slots.nodesets import NodesetSelector
 from runctl.controller.cell.slots.planning import SlotNeeds, SlotPlanner
 from runctl.controller.cell.slots.progress import ProgressTable
@@ -84,7 +85,7 @@ class LeaseReconciler:
         watchdog: Watchdog,
         get_directives: Callable[[], Directives],
         get_present_tick: Callable[[], Tick | None],
-        record_event: Callable[..., None],
+        build_event_put: Callable[..., dict[str, bytes]],
         can_commit: Callable[[], bool],
     ) -> None:
         """`can_commit` returns whether etcd answers and holds a configuration."""
@@ -98,7 +99,7 @@ class LeaseReconciler:
         self._get_directives = get_directives
         self._get_present_tick = get_present_tick
         self._can_commit = can_commit
-        self._moves = MoveRecorder(membership, work, record_event)
+        self._move_events = MoveEventBuilder(membership, build_event_put)
         self._bottlenecks = BottleneckMonitor(table, progress, membership)
         self._histories: defaultdict[SlotId, SlotHistory] = defaultdict(SlotHistory)
         self._commits: dict[SlotId, PendingCommit] = {}
@@ -146,8 +147,6 @@ class LeaseReconciler:
                     self._work.add_item(self._reconcile_endangered_slots, None, WorkPriority.REPORTS)
                     await asyncio.sleep(self._get_check_interval())
         finally:
-            # The work queue ends with the term, and would drop the events of the latest moves.
-            self._moves.flush_events()
             self._has_term_ended = True
             self._slot_reconciled.notify()
 
@@ -170,7 +169,6 @@ class LeaseReconciler:
                 await self._slot_reconciled.wait_until(partial(self._is_move_finished, slot))
         finally:
             self._actors = {}
-        self._moves.flush_events()
 
     def displace_excluded_slots(self, loads: Sequence[SlotLoad], processes: Sequence[Candidate]) -> None:
         """Start to make room in `processes` for `loads`, which are another cell's."""
@@ -213,9 +211,11 @@ class LeaseReconciler:
         """Stalled slots go first, and then those that have waited longest. One item lets them share a commit."""
         # Without most writers' reports, most slots only seem to be stalled.
         if self._view is ControllerView.INCOMPLETE:
+            self._work.has_endangered_slots = True
             return
         groups, check_times = self._writers.list_endangered_slots(), self._endangered_check_times
         slots = [slot for group in groups for slot in sorted(group, key=check_times.__getitem__)][:MAX_ENDANGERED_COUNT]
+        self._work.has_endangered_slots = bool(slots or self.unserved_slots)
         for slot in slots:
             check_times[slot] = self._clock.time
             self._reconcile_slot(slot)
@@ -377,7 +377,6 @@ class LeaseReconciler:
         history.observe_writers(record, statuses, self._clock.time, timeout_s, self._view is ControllerView.CURRENT)
         self._record_blocked_writers(record, statuses)
         if slot not in self._commits:
-            self._moves.observe_owner(slot, record.owner)
             self._change_leases(record, statuses, history)
         _update_set(self._unprotected_slots, slot, self._is_unprotected(record, statuses))
         _update_set(self._watched_slots, slot, slot in self._blocked_slots or not _is_steady(record, statuses))
@@ -478,9 +477,11 @@ class LeaseReconciler:
             # Its heartbeats look normal and its process now has room, so placement would otherwise prefer it.
             if cause is Cause.SUPERSEDED and writer != old.find_writer(WriterRole.AUXILIARY):
                 self._membership.record_lag(self._membership.members[writer.node].node.server.name)
-        outcome = self._table.commit_change(new)
-        self._commits[new.slot] = PendingCommit(new, outcome)
         owner_cause = causes.get(old.owner, Cause.OPERATOR) if old.owner else None
+        change = OwnerChange(new.slot, old.owner, new.owner, owner_cause, self._actors.get(new.slot))
+        event_part = EventPart(self._move_events.build_puts, change) if old.owner != new.owner else None
+        outcome = self._table.commit_change(new, event_part=event_part)
+        self._commits[new.slot] = PendingCommit(new, outcome)
         outcome.add_done_callback(lambda _: self._finish_commit(old, owner_cause))
 
     def _finish_commit(self, old: SlotRecord, owner_cause: Cause | None) -> None:
@@ -489,15 +490,11 @@ class LeaseReconciler:
         self._has_capacity_changed = True
         self._slot_reconciled.notify()
         if outcome.cancelled() or outcome.result() is not Outcome.APPLIED:
-            if old.owner != new.owner and not outcome.cancelled() and outcome.result() is Outcome.UNKNOWN:
-                change = OwnerChange(slot, old.owner, new.owner)
-                self._moves.add_unconfirmed_change(change, owner_cause, self._actors.get(slot))
             self._work.add_delayed_item(self._reconcile_slot, slot, WorkPriority.LEASES, self._get_check_interval())
             return
         self._queue_slots([slot])
         if old.owner == new.owner:
             return
-        self._moves.add_change(OwnerChange(slot, old.owner, new.owner), owner_cause, self._actors.get(slot))
         if owner_cause is Cause.EXITED and not self._membership.has_vanished(old.owner):
             self._histories[slot].record_crash(self._clock.time)
         if new.owner:

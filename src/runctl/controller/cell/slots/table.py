@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from runctl.controller.batching import BatchCommitter, merge_transactions
+from runctl.controller.batching import BatchCommitter, EventPart, merge_transactions
 from runctl.controller.cell.slots.log_index import ExtentIndex, LossIndex
 from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
 from runctl.etcd.mirror import Mirror
@@ -139,6 +139,7 @@ class SlotTable:
         extents: Mapping[Stream, list[Extent]] = {},
         losses: Mapping[Stream, list[Gap]] = {},
         trimmed_ticks: Mapping[Stream, Tick] = {},
+        event_part: EventPart | None = None,
     ) -> asyncio.Future[Outcome]:
         """Replace the record and the given logs' `extents`, and add `losses`.
 
@@ -154,7 +155,8 @@ class SlotTable:
         parts += [self.extents.build_replacement(slot, stream, values) for stream, values in extents.items()]
         parts += [self.losses.build_insertion(slot, stream, gaps) for stream, gaps in losses.items() if gaps]
         is_grant = record.last_epoch > self.get_record(slot).last_epoch
-        self._last_commits[slot] = self._batches.submit(merge_transactions(parts), is_urgent=is_grant)
+        transaction = merge_transactions(parts)
+        self._last_commits[slot] = self._batches.submit(transaction, is_urgent=is_grant, event_part=event_part)
         return self._last_commits[slot]
 
     def _index_trim(self, key: str, _old: Tick | None, tick: Tick | None) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.batching import EventPart
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.storage.inventory import InventoryTracker
 from runctl.controller.cell.storage.replication import Replication
@@ -169,24 +170,27 @@ class LostNodeHandler:
             archived = self._list_archived_ranges(*log, (MIN_TICK, MAX_TICK)) if lost else []
             if lost := select_extents(lost, archived or []):
                 lost_extents[log] = lost
-        results = await asyncio.gather(
+
+        def build_event_put(logs: list[LogId]) -> dict[str, bytes]:
+            slots = tuple(sorted({slot for slot, _ in logs}))
+            message = f"saved data of slots {format_slots(slots)} was lost with {format_names(lost_nodes)}"
+            return self._store.build_event_put("storage_lost", message, slots=slots)
+
+        await asyncio.gather(
             *(
-                self._commit_losses(log, clip_extents(lost, MIN_TICK, expired_tick))
+                self._commit_losses(log, clip_extents(lost, MIN_TICK, expired_tick), EventPart(build_event_put, log))
                 for log, lost in lost_extents.items()
             )
         )
-        if slots := sorted({slot for (slot, _), is_applied in zip(lost_extents, results, strict=True) if is_applied}):
-            message = f"saved data of slots {format_slots(slots)} was lost with {format_names(lost_nodes)}"
-            self._store.record_event("storage_lost", message, slots=tuple(slots))
         return not lost_extents
 
-    async def _commit_losses(self, log: LogId, lost: list[Extent]) -> bool:
-        """Replace `lost` with gaps, in bounded commits. Return whether any was applied; the next pass does the rest.
+    async def _commit_losses(self, log: LogId, lost: list[Extent], event_part: EventPart) -> None:
+        """Replace `lost` with gaps, in bounded commits. If one is not applied, the next pass does the rest.
 
         It stops if a node has given no inventory or has returned meanwhile, because that node may hold the ticks.
         """
         slot, stream = log
-        table, has_applied = self._slots, False
+        table = self._slots
         while lost and self._tracker.is_search_complete(log) and not table.is_busy(slot):
             committed = table.extents.list_values(slot, stream)
             included = limit_extent_changes(committed, lost)
@@ -197,13 +201,9 @@ class LostNodeHandler:
                 break
             gaps = [Gap(*lost_range, GapReason.STORAGE_LOST) for lost_range in ranges]
             extents = replace_extents(committed, ranges, [])
-            if (
-                await table.commit_change(table.get_record(slot), {stream: extents}, {stream: gaps})
-                is not Outcome.APPLIED
-            ):
+            commit = table.commit_change(table.get_record(slot), {stream: extents}, {stream: gaps}, {}, event_part)
+            if await commit is not Outcome.APPLIED:
                 break
-            has_applied = True
-        return has_applied
 
     def _is_serving(self, node: str) -> bool:
         member = self._membership.members.get(node)

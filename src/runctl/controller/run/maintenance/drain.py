@@ -13,7 +13,7 @@ from runctl.controller.run.maintenance.hazards import DrainHazards
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
-from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
+from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import NodeSpec
 from runctl.model.timing import SCAN_INTERVAL_S
@@ -79,8 +79,8 @@ class DrainReconciler:
         compares = {key: self._directives.get_revision(), CONTROL.build_key(): self._control.get_revision()}
         if await self._list_start_blockers(server) or await self._may_have_dump():
             return
-        if (await self._store.commit(Transaction(compares, {key: DIRECTIVES.encode(new)}))).outcome is Outcome.APPLIED:
-            self._store.record_event("drain_started", f"server {server} is giving up its work", servers=(server,))
+        puts = self._store.build_event_put("drain_started", f"server {server} is giving up its work", servers=(server,))
+        await self._store.commit(Transaction(compares, puts | {key: DIRECTIVES.encode(new)}))
 
     async def _list_start_blockers(self, server: str) -> list[str]:
         if self._store.control.is_dump_in_progress:

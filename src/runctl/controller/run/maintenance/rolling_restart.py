@@ -21,7 +21,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.members import fetch_member_reports
 from runctl.etcd.process_tables import RESTART
-from runctl.etcd.store import Outcome, Transaction
+from runctl.etcd.store import Transaction
 from runctl.model.formatting import format_count
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
@@ -91,17 +91,16 @@ class RestartReconciler:
             directives = replace(directives, pending_drains=directives.pending_drains + record.drained_servers)
             compares[DIRECTIVES.build_key()] = self._store.mirror.get_view(DIRECTIVES).get_revision()
             puts[DIRECTIVES.build_key()] = DIRECTIVES.encode(directives)
-        if (await self._store.commit(Transaction(compares, puts))).outcome is not Outcome.APPLIED:
-            return
         if record.failure:
-            self._store.record_event("restart_failed", f"the rolling reboot has failed: {record.failure}")
+            puts |= self._store.build_event_put("restart_failed", f"the rolling reboot has failed: {record.failure}")
         elif old.batch and not record.batch:
             message = f"servers {format_names(old.batch)} have rebooted"
-            self._store.record_event("servers_rebooted", message, servers=old.batch)
+            puts |= self._store.build_event_put("servers_rebooted", message, servers=old.batch)
         elif not record.remaining_racks:
             noun = "reboot" if record.is_reboot else "restart"
             message = f"the rolling {noun} has finished; skipped servers: {format_names(record.skipped_servers)}"
-            self._store.record_event("restart_finished", message)
+            puts |= self._store.build_event_put("restart_finished", message)
+        await self._store.commit(Transaction(compares, puts))
 
     async def _advance_restart(self, record: RestartRecord) -> RestartRecord:
         rack, kind = record.remaining_racks[0], record.kind

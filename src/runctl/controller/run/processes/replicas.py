@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, replace
 
+from runctl.controller.batching import EventPart
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.lost_servers import (
     list_lost_servers,
@@ -220,24 +221,30 @@ class ReplicaReconciler:
                 process=process, index=index, server=server, epoch=next(self._epochs), is_displaced=is_displaced
             )
             changes.append((placed.name, cause, placed))
-        outcomes = await asyncio.gather(*(self._submit_change(name, record) for name, _, record in changes))
+        await asyncio.gather(*(self._submit_change(*change) for change in changes))
+
+    def _build_event_puts(self, changes: list[tuple[str, str]]) -> dict[str, bytes]:
+        """Each of `changes` is a cause, which is empty for a removal, and the description of a replica."""
         descriptions: defaultdict[str, list[str]] = defaultdict(list)
-        for (name, cause, record), outcome in zip(changes, outcomes, strict=True):
-            if outcome is Outcome.APPLIED:
-                descriptions[cause].append(f"{name} on {record.server}" if record else name)
+        for cause, description in changes:
+            descriptions[cause].append(description)
+        puts: dict[str, bytes] = {}
         for cause, items in descriptions.items():
             if cause:
-                self._store.record_event("processes_placed", f"started each of {format_names(items)} because {cause}")
+                kind, message = "processes_placed", f"started each of {format_names(items)} because {cause}"
             else:
-                self._store.record_event("processes_removed", f"stopped {format_names(items)}: no longer declared")
+                kind, message = "processes_removed", f"stopped {format_names(items)}: no longer declared"
+            puts |= self._store.build_event_put(kind, message)
+        return puts
 
-    def _submit_change(self, name: str, record: ReplicaRecord | None) -> asyncio.Future[Outcome]:
+    def _submit_change(self, name: str, cause: str, record: ReplicaRecord | None) -> asyncio.Future[Outcome]:
         key = REPLICAS.build_key(name)
         compares = {key: self._view.get_revision(name)}
         transaction = (
             Transaction(compares, {key: REPLICAS.encode(record)}) if record else Transaction(compares, {}, [key])
         )
-        return self._store.batches.submit(transaction)
+        event_part = EventPart(self._build_event_puts, (cause, f"{name} on {record.server}" if record else name))
+        return self._store.batches.submit(transaction, event_part=event_part)
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
         """An optional replica that no other server can run does not block: it starts again after the reboot."""

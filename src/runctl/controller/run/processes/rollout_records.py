@@ -106,13 +106,10 @@ class RolloutRecorder:
     async def _commit_record(self, name: str, record: RolloutRecord | None) -> bool:
         key = ROLLOUTS.build_key(name)
         compares = {key: self._view.get_revision(name)}
-        transaction = (
-            Transaction(compares, {key: ROLLOUTS.encode(record)}) if record else Transaction(compares, {}, [key])
-        )
-        is_stored = await self._store.batches.submit(transaction) is Outcome.APPLIED
-        if is_stored and record and record.failure:
-            self._store.record_event("rollout_halted", _describe_failure(record.failure))
-        return is_stored
+        puts = {key: ROLLOUTS.encode(record)} if record else {}
+        if record and record.failure:
+            puts |= self._store.build_event_put("rollout_halted", _describe_failure(record.failure))
+        return await self._store.batches.submit(Transaction(compares, puts, [] if record else [key])) is Outcome.APPLIED
 
 
 def _describe_failure(failure: RolloutFailure) -> str:
