@@ -1,24 +1,30 @@
-# Open: reads of `/slots` hung after the loss of a rack or row
+# Reads of `/slots` hung after the loss of a rack or row
 
 **Found by:** model testers on `lab` and on `two-cells` (`real-cells.md`).
 
-**Symptom:** A client got no answer for 12 and 22 s on `lab`. On `two-cells` with 4 cores, a row's loss in a dump delayed a single
-polling client by 6.3 s, and showed a whole cell as `unknown`. With 40 clients, all 40 got an error once.
+**Symptom:** A client got no answer for 12 and 22 s on `lab`. On `two-cells`, a row's loss in a dump gave all of 40 polling clients an
+error, or showed a whole cell as `unknown`.
 
 **Cause:** Leases used the work queue's whole budget for priorities for many seconds. A query then ran only in the 1 ms for the
-oldest items, behind all earlier work, and exceeded its timeout of 2 s.
+oldest items, behind all earlier work. And the API server took a controller that had not replied within 2 s for a missing one, although an
+election and a new term's wait for its first reports can take longer than that by themselves.
 
-**Attempt, undone:** Queries had 2 ms of their own in each iteration. In one trial, the single client's slowest read then took 0.57 s. `lab`
-was not run again. Sharing one fetch among an API server's clients was tried as well and left out, because it doubles the wait for
-a cell without a controller.
-Without it, the slowest read of 40 clients took 3.1 s instead of 7.0 s, and none failed. In that trial the row also had a cell's active
-controller, and some replies in the first 6 s still showed one cell as `unknown`.
+**Fix:** Queries have 2 ms of their own in each iteration, but only while no report is queued, most writers are heard, and no slot is
+endangered or lacks an owner. The API server waits up to 8 s for a controller that has its request and answers probes.
 
-**Test:** `tests/unit/controller/test_work_queue.py::test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs`.
-`tests/lab/test_two_cells.py` runs the two tests on 752 slots again that had been moved to 24 after they failed. The one failure
-in which `storage_unreadable` never appeared did not recur, and remains unexplained.
+| Attempt | Outcome |
+|---|---|
+| A budget without conditions | Undone once, because a simulation test lost data with 11 of 14 seed offsets. That test has no queries: the simulation charges for each read of the work clock, and the empty budget read it. But with a polling client, the loss was real: 19 and 23 slot-s. |
+| No budget while slots are endangered | 4 of 10 offsets lost up to 2.1 slot-s. The reports that would have shown the danger were still queued. |
+| Nor while reports are queued | Chosen. 2 of 12 offsets lost 0.1 and 2.1 slot-s, the latter also with the budget switched off. The code before it lost nothing in 18, so a small cost is not excluded. The simulation charges a whole lease's time for each slot of a query. |
+| One fetch for all clients of an API server | Left out. It doubles the wait for a cell without a controller, and controllers already share replies. |
 
-**Why it was undone:** It took time from slots without a writer, and lost data. With the queries' budget after that of the priorities,
-`test_grant_overtakes_a_large_query` and a test in `test_leases.py` failed. With it first, `test_busy_controller_places_slots_without_an_owner_first`
-lost data with 11 of 14 values of `SEED_OFFSET`, against none without the budget. The unit test and the row's loss are now expected
-failures. A budget that is spent only while no slot is endangered has not been tried.
+With 40 clients on `two-cells` and 6 cores of a busy machine, all 30 reads failed before the fix. With the second attempt, none of 558 failed or
+was `unknown`, and the slowest took 1.7 s. The machine was less busy by then. `lab` was not run again.
+
+**Test:** `test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs` in `tests/unit/controller/test_work_queue.py`,
+`test_controller_that_answers_probes_has_until_the_maximum_timeout` in `tests/unit/node/test_cell_client.py`, and
+`test_queries_do_not_delay_slots_without_an_owner` in `tests/simulation/test_writer_restarts.py`, which fails with a budget without conditions.
+`tests/cluster/cells` runs on 752 slots again.
+
+**Cost:** Other work gets 9 of every 11 ms while queries are queued and no data waits. A read can take 8 s instead of failing after 2.

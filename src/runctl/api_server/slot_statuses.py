@@ -12,11 +12,17 @@ from runctl.node.controller_client import DEFAULT_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetSlots, SlotStatus
 from runctl.transport.errors import UnreachableError
 
+# The timeout for a controller that is busy, or new and waiting for reports, but answers probes. It is below the default
+# scrape timeout of Prometheus, because /metrics has the slots too.
+BUSY_CONTROLLER_TIMEOUT_S = 8.0
+
 
 async def fetch_slot_statuses(context: ApiContext, slot: SlotId | None = None) -> list[SlotStatus]:
     """Return the status of `slot`, or of all slots. Raise UnreachableError if no cell answers."""
     spec = context.spec
-    replies = await context.controller.cells.call_available_cells(spec.cell_ids, GetSlots(slot))
+    replies = await context.controller.cells.call_available_cells(
+        spec.cell_ids, GetSlots(slot), max_timeout_s=BUSY_CONTROLLER_TIMEOUT_S
+    )
     if not replies:
         raise UnreachableError(f"no active controller answered GetSlots within {DEFAULT_CALL_TIMEOUT_S:.3g} s")
     statuses = [status for reply in replies.values() for status in reply.slots]

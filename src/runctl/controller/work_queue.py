@@ -28,6 +28,9 @@ ResultT = TypeVar("ResultT")
 # Each iteration of the event loop applies reports for this long, and then runs other items in order of priority for as
 # long again. Reports never end: with one budget for both, a busy controller would promote no standby for many seconds.
 PRIORITY_BUDGET_S = 0.004
+# Queries get this much more, unless data waits for the controller. After a rack's loss, leases use all of that budget
+# for seconds, and thousands of older repairs all of the next one, so a query would time out when operators need it.
+QUERY_BUDGET_S = 0.002
 # It then runs the items that have waited longest, at least one, so that no priority starves.
 OLDEST_FIRST_BUDGET_S = 0.001
 FAILURE_RETRY_DELAY_S = 5.0
@@ -75,6 +78,8 @@ class WorkQueue:
         self._timers: list[tuple[float, int, WorkItem, WorkPriority]] = []
         # By the name of each item whose latest call has failed.
         self._failures: dict[str, str] = {}
+        # The lease reconciler keeps this current.
+        self.has_endangered_slots = False
 
     def add_item(self, handler: Callable[[KeyT], None], key: KeyT, priority: WorkPriority) -> None:
         """Call `handler(key)` soon. An item that is already queued keeps the more urgent of its two priorities."""
@@ -141,6 +146,10 @@ class WorkQueue:
             self._expire_timers()
             if self._priorities:
                 self._run_items(lambda: self._ready[WorkPriority.REPORTS], PRIORITY_BUDGET_S)
+                # A report that is still queued may show that a slot is endangered.
+                may_data_wait = self.has_endangered_slots or self._ready[WorkPriority.REPORTS]
+                if self._ready[WorkPriority.QUERIES] and not may_data_wait:
+                    self._run_items(lambda: self._ready[WorkPriority.QUERIES], QUERY_BUDGET_S)
                 self._run_items(self._select_most_urgent, PRIORITY_BUDGET_S)
                 self._run_items(self._select_oldest, OLDEST_FIRST_BUDGET_S)
             if self._priorities:

@@ -69,14 +69,18 @@ class CellClient:
         return await asyncio.gather(*(self.call_cell(cell, request, timeout_s) for cell in self._controllers))
 
     async def call_available_cells(
-        self, cells: Iterable[CellId], request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S
+        self,
+        cells: Iterable[CellId],
+        request: Request[ReplyT],
+        timeout_s: float = DEFAULT_CALL_TIMEOUT_S,
+        max_timeout_s: float = 0.0,
     ) -> dict[CellId, ReplyT]:
         """Return the replies of those `cells` that answer. The caller must treat the others' slots as unknown."""
         replies: dict[CellId, ReplyT] = {}
 
         async def fetch_reply(cell: CellId) -> None:
             with contextlib.suppress(TransportError):
-                replies[cell] = await self.call_cell(cell, request, timeout_s)
+                replies[cell] = await self._controllers[cell].call(request, timeout_s, max_timeout_s)
 
         await asyncio.gather(*map(fetch_reply, cells))
         return replies

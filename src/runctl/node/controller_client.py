@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 from runctl.model.identifiers import Address
 from runctl.protocol.base import ReplyT, Request
@@ -21,14 +22,25 @@ class ControllerClient:
         # The owner replaces this list when the spec changes.
         self.addresses = addresses
 
-    async def call(self, request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S) -> ReplyT:
-        """Send `request` again to each new active controller until one replies, so it must be idempotent."""
+    async def call(
+        self, request: Request[ReplyT], timeout_s: float = DEFAULT_CALL_TIMEOUT_S, max_timeout_s: float = 0.0
+    ) -> ReplyT:
+        """Send `request` again to each new active controller until one replies, so it must be idempotent.
+
+        `timeout_s` restarts whenever the controller that has the request answers a probe, up to `max_timeout_s` in all.
+        """
+        get_time, max_timeout_s = asyncio.get_running_loop().time, max(timeout_s, max_timeout_s)
+        start_time = get_time()
+
+        def restart_timeout() -> None:
+            timeout.reschedule(min(get_time() + timeout_s, start_time + max_timeout_s))
+
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as timeout:
                 while True:
                     try:
                         if address := self._active or await self._find_active():
-                            return await self._call_until_replaced(address, request, timeout_s)
+                            return await self._call_until_replaced(address, request, max_timeout_s, restart_timeout)
                     except TransportError as error:
                         if isinstance(error, RefusedError) and error.code != NOT_ACTIVE:
                             raise
@@ -37,11 +49,15 @@ class ControllerClient:
         self._active = None
         raise UnreachableError(f"no active controller answered {type(request).__name__} within {timeout_s:.3g} s")
 
-    async def _call_until_replaced(self, address: Address, request: Request[ReplyT], timeout_s: float) -> ReplyT:
+    async def _call_until_replaced(
+        self, address: Address, request: Request[ReplyT], timeout_s: float, on_probe_reply: Callable[[], None]
+    ) -> ReplyT:
         call = asyncio.create_task(self._peers.call(address, request, timeout_s))
         try:
             while not (await asyncio.wait([call], timeout=PROBE_TIMEOUT_S))[0]:
-                if await self._find_active() not in (address, None) and not call.done():
+                if (active := await self._find_active()) == address:
+                    on_probe_reply()
+                elif active and not call.done():
                     raise UnreachableError(f"the controller at {address} was replaced")
             return call.result()
         finally:

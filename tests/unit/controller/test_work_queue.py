@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from runctl.controller.work_queue import FAILURE_RETRY_DELAY_S, WorkPriority, WorkQueue
 from tests.simulation.virtual_loop import VirtualLoop
 
@@ -118,7 +116,6 @@ def test_query_waits_for_a_lasting_backlog_once_and_not_once_per_key():
     run_with_worker(play_script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`get slots` can time out during a large failover")
 def test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs():
     key_count = 50
 

@@ -1,5 +1,6 @@
 """Requests about slots reach the active controllers of their cells, and the replies are joined."""
 
+import asyncio
 import contextlib
 from types import SimpleNamespace
 
@@ -39,6 +40,7 @@ class ScriptedControllers:
     def __init__(self):
         self.active_servers = {0: "c0", 1: "c1", 2: "c2"}
         self.refusals = {}
+        self.reply_delays_s = {}
         # Each is a cell, or None for the run controller, and what it was sent apart from the probes.
         self.requests = []
         self.client = ControlPlaneClient(self._call_run_controller, CellClient(self, SPEC))
@@ -54,6 +56,8 @@ class ScriptedControllers:
         if isinstance(request, GetLeadership):
             return None
         self.requests.append((cell, request))
+        if cell in self.reply_delays_s:
+            await asyncio.sleep(self.reply_delays_s[cell])
         if cell in self.refusals:
             raise RefusedError(self.refusals[cell])
         return build_reply(cell, request)
@@ -91,6 +95,24 @@ def test_call_of_available_cells_omits_a_cell_without_a_controller(controllers):
     controllers.active_servers[1] = None
     replies = run_on_virtual_time(controllers.client.cells.call_available_cells([1, 2], GetSlots()))
     assert replies == {2: build_reply(2, GetSlots())}
+
+
+@pytest.mark.parametrize(
+    ("max_timeout_s", "delay_s", "expected_cells", "expected_duration_s"),
+    [(8, 5, {2}, 5), (8, 100, set(), 8), (0, 5, set(), 2)],
+)
+def test_controller_that_answers_probes_has_until_the_maximum_timeout(
+    controllers, max_timeout_s, delay_s, expected_cells, expected_duration_s
+):
+    controllers.active_servers[1], controllers.reply_delays_s[2] = None, delay_s
+
+    async def call_cells():
+        get_time = asyncio.get_running_loop().time
+        start_time = get_time()
+        replies = await controllers.client.cells.call_available_cells([1, 2], GetSlots(), 2, max_timeout_s)
+        return replies.keys(), get_time() - start_time
+
+    assert run_on_virtual_time(call_cells()) == (expected_cells, pytest.approx(expected_duration_s, abs=0.01))
 
 
 @pytest.mark.parametrize(("slot", "expected_cell"), [(2, 0), (3, 1), (99, 0)])
