@@ -67,6 +67,7 @@ class Surface:
         self.store = store = TermStore(mirror, 1, "controller")
         self.membership = membership = Membership(spec)
         self.router = Router()
+        self.has_unrecorded_alert = False
         cells, clock = None, SimpleNamespace(get_confirmed_tick=lambda: 2**62)
         work = WorkQueue(time.monotonic)
         for task in map(asyncio.create_task, (mirror.run(), work.run())):
@@ -91,7 +92,9 @@ class Surface:
         self.health = ArchiveHealth(store, membership, cells, pool, self.reconciler)
         lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work)
         lookup.add_handlers(self.router)
-        ReleaseService(store, membership, cells, clock, lookup, self.losses).add_handlers(self.router)
+        ReleaseService(
+            store, membership, cells, clock, lookup, self.losses, lambda: self.has_unrecorded_alert
+        ).add_handlers(self.router)
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):

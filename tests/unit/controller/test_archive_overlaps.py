@@ -1,5 +1,6 @@
 """Files that overlap other files, or a later dump."""
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
@@ -9,6 +10,7 @@ from runctl.model.directives import Directives
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.protocol.archive import CopyState, FileSelection, ReleaseArchiveFiles
+from runctl.transport.errors import RefusedError
 from tests.support.run_control import build_slot
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
@@ -123,3 +125,13 @@ async def test_staged_file_of_released_ticks_is_deleted():
     await surface.report_copies(FILE, None, None)
     await surface.report_copies(build_file("overtaken.hdf5", 0, 100), None, None, CopyState.STAGED)
     assert surface.views[2].delete_names == {"overtaken.hdf5"}
+
+
+@run_in_loop
+async def test_nothing_is_released_while_an_alert_is_not_recorded():
+    surface = await create_surface_with_trimmed_file()
+    await surface.catalogue.load_files()
+    surface.has_unrecorded_alert = True
+    with pytest.raises(RefusedError, match="alert"):
+        await surface.router.dispatch_message(None, ReleaseArchiveFiles(FileSelection((FILE.name,)), "admin", "test"))
+    assert await surface.read_stored_files() == [FILE]

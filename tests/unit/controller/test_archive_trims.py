@@ -29,7 +29,7 @@ async def test_trim_is_dropped_if_a_copy_fails_while_the_cell_plans(has_copy_fai
         list_current_summaries=lambda: {0: SimpleNamespace(is_reconciling=True)},
     )
     store = surface.store
-    archive = ArchiveReconciler(store, surface.membership, cells, None, Router(), None, None, store.mirror)
+    archive = ArchiveReconciler(store, surface.membership, cells, None, Router(), None, None, store.mirror, None)
     archive._pool.views.update(surface.pool.views)
     await archive._catalogue.load_files()
     assert bool(await archive._plan_files()) != has_copy_failed

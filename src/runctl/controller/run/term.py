@@ -172,7 +172,7 @@ class RunTerm(ActiveTerm):
             self._declarations,
             self._schedule_lag,
             *self._create_process_reconcilers(alerts, agents),
-            self._create_archive_reconciler(),
+            self._create_archive_reconciler(alerts),
             *self._create_store_monitors(),
             AlarmReconciler(store, membership, cells, self.watchdog, self._list_conditions),
             TrendRecorder(store, membership, cells, clock),
@@ -227,7 +227,7 @@ class RunTerm(ActiveTerm):
         outages = OutageRecorder(self.store, self.membership, self._clock)
         return [live_time, PeriodicCommitter(self.store, [live_time, outages])]
 
-    def _create_archive_reconciler(self) -> ArchiveReconciler:
+    def _create_archive_reconciler(self, alerts: AlertRecorder) -> ArchiveReconciler:
         archive = ArchiveReconciler(
             self.store,
             self.membership,
@@ -237,6 +237,7 @@ class RunTerm(ActiveTerm):
             self.watchdog,
             self.work,
             self._own_mirror,
+            alerts.may_have_unrecorded_alerts,
         )
         self._condition_sources.append(archive.health.list_conditions)
         self._disk_sources.append(archive.health.list_disks)

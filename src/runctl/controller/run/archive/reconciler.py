@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import astuple
@@ -76,6 +77,7 @@ class ArchiveReconciler:
     _work: WorkQueue
     # It holds ARCHIVE_LOSSES.
     _loss_mirror: Mirror
+    _may_have_unrecorded_alerts: Callable[[], bool]
 
     def __post_init__(self) -> None:
         store, membership, cells = self._store, self._membership, self._cells
@@ -101,7 +103,9 @@ class ArchiveReconciler:
             self._catalogue, self._history, self._pool, self._losses, self._work, lambda: recovery.is_catalogue_complete
         )
         lookup.add_handlers(self._router)
-        ReleaseService(store, membership, cells, self._clock, lookup, self._losses).add_handlers(self._router)
+        ReleaseService(
+            store, membership, cells, self._clock, lookup, self._losses, self._may_have_unrecorded_alerts
+        ).add_handlers(self._router)
 
     async def run(self) -> None:
         await asyncio.sleep(_START_DELAY_S)

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -44,6 +44,7 @@ class ReleaseService:
     _clock: DetectorClock
     _lookup: FileLookup
     _losses: ArchiveLossRecorder
+    _may_have_unrecorded_alerts: Callable[[], bool]
 
     def __post_init__(self) -> None:
         self._catalogue, self._history = self._lookup.catalogue, self._lookup.history
@@ -91,6 +92,9 @@ class ReleaseService:
     async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
         await self._wait_until_writable()
         async with self._catalogue.lock:
+            # An alert that has waited for etcd can reach further back than the look-back hold.
+            if self._may_have_unrecorded_alerts():
+                raise RefusedError("an alert may not be recorded yet, and may need the files; try again", "unavailable")
             result = ReleasedFiles([], {})
             uncopied_names, unchecked_names = [], []
             for file in await self._select_files_to_change(request.selection, request.plan):
