@@ -18,7 +18,7 @@ is declared lost, the same applies to open runs and to holes that a declaration 
 **Limits.** The loss is still final if stored data precedes the hole, which needs a storage node that missed the trim or an older store that still lists
 extents. It is also final for an open run whose archivers lack their volumes and are not declared lost. Both come from reading.
 
-**Test.** The last two of `tests/cluster/store/test_archive_recovery.py`, `tests/unit/log/test_forgotten_trims.py`, and the last two of
+**Test.** The two `*_when_they_return` in `tests/cluster/store/test_archive_recovery.py`, `tests/unit/log/test_forgotten_trims.py`, and those of returned files in
 `tests/unit/controller/test_archive_recovery.py`.
 
 **Cost.** A real loss at the start of a log, whose reason was forgotten with the loss index, is `storage_lost` instead of `ring_overrun`. Both are guesses.

@@ -11,6 +11,6 @@ returned archiver held brought released data back into the catalogue.
 catalogued. A staged one is not deleted while the trims are unknown, unless other files hold all its ticks. During a recovery, releases are ignored:
 the released file may have been a duplicate, and listing released data once more is better than hiding intact data.
 
-**Test.** The last five of `tests/unit/controller/test_archive_overlaps.py`.
+**Test.** Five tests of replaced and staged files in `tests/unit/controller/test_archive_overlaps.py`.
 
 **Cost.** A new run controller lists such a file up to 10 s later. An older file of released data keeps its disk space until an operator deletes it.
