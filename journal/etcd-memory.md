@@ -43,3 +43,23 @@ etcd used 6 to 9% more CPU time. In three alternating trials of 1,000 commits wi
 
 The load average rose to 550 during the first pair. So a small commit costs about 0.4 ms more, and one for all slots 2 to
 20 ms more. A paged read now has 30 s before its revision can be compacted; 100,000 keys took 4.5 s and 500,000 took 23 s.
+
+## Larger clusters still exceed the limit
+
+`bench chaos` on `two-cells` grows etcd by about 100 MiB. One member of 3.4.16 was given entries of 16 kB, and then of 10 bytes:
+
+| Entries so far | Last 5,500 entries (MiB) | Anonymous memory (MiB) |
+|---|---|---|
+| 2,000 large | 31 | 55 |
+| 4,000 large | 62 | 94 |
+| 6,000 to 12,000 large | 85 | 137 to 142 |
+| And 12,000 small | 1 | 16 |
+
+So it is no leak. etcd keeps its last 5,000 to 6,000 Raft entries whatever their size, at 1.6 times their bytes, and a trial ends while that
+log is filling. Entries of about 11 kB would explain `two-cells`; their size there was not measured. 3.4 has no flag for the count.
+
+The last row shows that padding the log with empty entries would pass the check. It took about 1 ms of CPU time per entry and member, and would add
+about three commits to each real one, most of all during failovers. It was rejected, because the memory is bounded anyway. Smaller slot records and extent
+pages would help, but change two formats. `test_large_commits_keep_a_member_within_the_growth_limit` in `tests/cluster/store/test_store_members.py` is an expected failure.
+
+The loss index is not part of this. It is the only record of a lost tick (P1), so it [cannot be pruned](bug-loss-index-grows-without-limit.md).

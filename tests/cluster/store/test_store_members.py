@@ -32,6 +32,7 @@ from runctl.node.credentials import RotationPhase, rotate_credentials
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.processes import PackedSpec
 from runctl.protocol.store_members import MemberState, RaftPosition, SkipAbsentMembers
+from runctl.sim.bench.chaos.resources import MAX_MEMORY_GROWTH_BYTES
 from runctl.transport.connection import Router
 from runctl.transport.peers import PeerPool
 from tests.support.etcd_cluster import (
@@ -379,6 +380,20 @@ def test_five_members_keep_the_store_unless_every_disk_is_wiped(start_etcd, wipe
     async def check_value(store):
         await etcd.wait_for_voters()
         assert await read_value(store, "/key") == (None if wiped_count == 5 else b"kept")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd keeps 5,000 Raft entries in memory, of any size")
+def test_large_commits_keep_a_member_within_the_growth_limit(start_etcd):
+    etcd = start_etcd(1, history_retention_s=1, min_unused_bytes=2**30)
+    process = etcd.get_etcd_process("s1")
+    initial_bytes = process.memory_info().rss
+
+    @run_with_store(etcd)
+    async def write_entries(store):
+        for _ in range(1000):
+            await put_value(store, "/key", secrets.token_bytes(2**17))
+
+    assert process.memory_info().rss - initial_bytes <= MAX_MEMORY_GROWTH_BYTES
 
 
 def test_log_position_matches_the_status_of_etcd(start_etcd):
