@@ -32,7 +32,7 @@ from runctl.model.spec import DATA_KINDS, FIRST_CELL, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
-from runctl.node.spec_codec import pack_spec
+from runctl.node.spec_codec import pack_spec, unpack_spec
 from runctl.protocol.credentials import CheckCredentials
 from runctl.protocol.membership import NodeExit, ScheduleUpdate, SyncRunState
 from runctl.protocol.processes import (
@@ -124,6 +124,7 @@ class Agent:
         router = Router()
         router.add(ReadOutput, self._read_output)
         router.add(GetCachedSpec, self._get_cached_spec)
+        router.add(PackedSpec, self._accept_peer_spec)
         router.add(CheckCredentials, self._credentials.check_credentials)
         self._relay.add_handlers(router)
         self._handle_signals()
@@ -223,6 +224,12 @@ class Agent:
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:
         self._spec_version = version
         self._spec_changed.notify()
+
+    def _accept_peer_spec(self, _: Connection, message: PackedSpec) -> None:
+        """An etcd supervisor sends the applied spec while it waits for this server's member."""
+        if unpack_spec(message.data).generation > self._cache.record.generation:
+            self._cache.set_spec(message.data)
+            self._spec_changed.notify()
 
     def _get_cached_spec(self, _: Connection, request: GetCachedSpec) -> PackedSpec:
         if (generation := self._cache.record.generation) <= request.known_generation:

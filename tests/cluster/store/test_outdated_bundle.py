@@ -1,9 +1,12 @@
 """A wiped server whose bundle names other etcd members than the applied configuration."""
 
+import gzip
+import json
 import re
 
 import pytest
 
+from runctl.agent.cache import FILE_NAME
 from runctl.agent.output import get_output_path
 from runctl.etcd.process import DATA_DIRECTORY
 from runctl.etcd.wal import read_cluster_id
@@ -67,3 +70,17 @@ def test_wiped_member_joins_the_servers_that_have_replaced_its_peers(start_clust
     assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
     wait_for_voters(cluster)
     assert repeat_until_accepted(cluster.client.list_notes) == [note]
+
+
+def test_new_member_that_missed_the_apply_starts_after_a_blackout(start_cluster):
+    cluster = start_cluster(overrides={"processes": []})
+    cluster.inject_fault("power-loss", "server/r4-s3")
+    text = format_document(set_members(cluster.read_config(), ["r1-s3", "r2-s3", "r4-s3"]))
+    repeat_until_accepted(lambda: cluster.client.apply_config(text))
+    for server in cluster.spec.servers_by_name.keys() - {"r4-s3"}:
+        path = cluster.get_server_directory(server) / FILE_NAME
+        wait_until(lambda path=path: json.loads(gzip.decompress(path.read_bytes()))["generation"] == 2)
+
+    cluster.inject_fault("power-loss", "all")
+    cluster.restore("all")
+    wait_for_voters(cluster)
