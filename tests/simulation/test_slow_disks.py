@@ -12,6 +12,7 @@ from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetHealth
 from tests.simulation import scenario
 from tests.simulation.faults import restart_nodes
+from tests.simulation.lending import run_lending_script
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power, is_listed
 from tests.simulation.test_storage_repair import check_copies, list_nodes, restart_with_disk, run_storage_script
 from tests.simulation.virtual_cluster import use_two_replicas
@@ -90,3 +91,18 @@ def test_lease_is_fenced_although_one_disk_hangs_and_another_node_has_restarted(
         await asyncio.sleep(DISK_CALL_TIMEOUT_S)
 
     scenario.run_script(play_script, edit_spec=use_two_replicas)
+
+
+def test_cell_whose_disks_stall_borrows_storage():
+    async def play_script(cluster, _operator):
+        disks = [cluster.disks[name] for name in cluster.disks if name.startswith("storage-s0")][1:]
+        for disk in disks:
+            disk.get_latency = lambda: 30
+        await asyncio.sleep(8)
+        nodeset = cluster.read_slot_record(1).find_lease(WriterRole.OWNER).nodeset
+        assert any(replica.node.startswith("storage-s1") for replica in nodeset)
+        for disk in disks:
+            disk.get_latency = lambda: 0.001
+        await asyncio.sleep(25)
+
+    run_lending_script(play_script, max_age_s=8)

@@ -20,6 +20,7 @@ from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.servers.membership import Membership
 from runctl.controller.servers.storage_nodes import (
+    LatencyClass,
     StorageNode,
     can_receive_copies,
     count_writable_domains,
@@ -192,7 +193,9 @@ class LoanReconciler:
         return has_writer and bool(self._membership.spec.slots)
 
     def _list_writable_nodes(self) -> list[StorageNode]:
-        return list(filter(can_receive_copies, list_storage_nodes(self._membership, self._store.directives)))
+        """A disk whose syncs stall saves nothing in time, so it neither prevents a loan nor is lent."""
+        nodes = filter(can_receive_copies, list_storage_nodes(self._membership, self._store.directives))
+        return [node for node in nodes if node.latency_class < LatencyClass.STALLING]
 
     def _build_storage_request(self, nodes: list[StorageNode]) -> tuple[str, ...] | None:
         """Return `Borrower.storage_racks` for the case that the cell can write only to `nodes`."""
