@@ -33,6 +33,8 @@ PRIORITY_BUDGET_S = 0.004
 QUERY_BUDGET_S = 0.002
 # It then runs the items that have waited longest, at least one, so that no priority starves.
 OLDEST_FIRST_BUDGET_S = 0.001
+# With one key at a time, a pass over a cell's logs would wait for a lasting backlog once for each log.
+MAX_QUEUED_KEY_COUNT = 32
 FAILURE_RETRY_DELAY_S = 5.0
 
 
@@ -98,7 +100,11 @@ class WorkQueue:
             heapq.heappush(self._timers, (due_time, next(self._sequences), item, priority))
 
     async def run_for_keys(
-        self, handler: Callable[[KeyT], None], keys: Iterable[KeyT], priority: WorkPriority, max_queued_count: int = 1
+        self,
+        handler: Callable[[KeyT], None],
+        keys: Iterable[KeyT],
+        priority: WorkPriority,
+        max_queued_count: int = MAX_QUEUED_KEY_COUNT,
     ) -> None:
         """Call `handler` for each of `keys` in order, and return when all have run. A key that fails is not retried.
 

@@ -132,3 +132,20 @@ def test_query_waits_neither_for_lasting_lease_work_nor_for_older_repairs():
         assert len(worker.keys) <= 5 * key_count
 
     run_with_worker(play_script)
+
+
+def test_repair_pass_does_not_wait_for_a_lasting_backlog_once_per_key():
+    backlog_size, key_count = 100, 300
+
+    async def play_script(worker, queue):
+        def repeat_key(key):
+            worker.handle_key(key)
+            if len(worker.keys) < 10_000:
+                queue.add_item(repeat_key, key, WorkPriority.SETTLEMENT)
+
+        for key in range(backlog_size):
+            queue.add_item(repeat_key, key, WorkPriority.SETTLEMENT)
+        await queue.run_for_keys(worker.handle_key, range(key_count), WorkPriority.REPAIR)
+        assert len(worker.keys) <= 10 * key_count
+
+    run_with_worker(play_script)
