@@ -51,14 +51,12 @@ def run_overload_trial(settings: TrialSettings) -> Metrics:
             if process.kind in kinds
         ]
         peak_sizes = {kind: 0 for kind, _ in daemons}
-        degraded_time = None
         with StatusPollers(client.settings) as pollers:
             experiment.start_run()
             limit_disk_rates(experiment, settings)
-            slots, dump = experiment.get_slots(), experiment.start_dump()
+            slots, alert_time = experiment.get_slots(), time.monotonic()
+            dump = experiment.start_dump()
             while time.monotonic() < clock.to_monotonic_time(dump.stop_tick) + ring_depth_s:
-                if degraded_time is None and client.get_status().health == "degraded":
-                    degraded_time = time.monotonic()
                 for kind, process in daemons:
                     peak_sizes[kind] = max(peak_sizes[kind], process.memory_info().rss)
                 time.sleep(POLL_INTERVAL_S)
@@ -77,7 +75,11 @@ def run_overload_trial(settings: TrialSettings) -> Metrics:
         ]
         warning_s = None
         if lost_ticks:
-            warning_s = clock.to_monotonic_time(min(lost_ticks)) + ring_depth_s - (degraded_time or time.monotonic())
+            # The pollers also ask while the alert is unanswered, which takes seconds on a starved machine.
+            replies = [reply for reply in pollers.health_replies if reply.request_time > alert_time]
+            degraded_times = [reply.reply_time for reply in replies if reply.health == "degraded"]
+            loss_time = clock.to_monotonic_time(min(lost_ticks)) + ring_depth_s
+            warning_s = loss_time - min(degraded_times, default=time.monotonic())
         return conclude_trial(experiment, Extremes().add_saves(saves), pollers, slots) | {
             "is_loss_expected": True,
             "violations": ["health was not degraded before the first loss"] if warning_s and warning_s < 0 else [],
