@@ -132,6 +132,26 @@ def test_move_is_logged_although_its_controller_stops_at_once(stop_controller):
     run_health_script(play_script)
 
 
+def test_alarm_is_logged_although_its_controller_is_killed_at_the_commit():
+    async def play_script(cluster, _operator):
+        apply_transaction, killed_names = cluster.store.apply_transaction, []
+
+        def apply_and_kill(transaction):
+            result = apply_transaction(transaction)
+            if read_alarms(cluster) and not killed_names:
+                killed_names.append(cluster.read_term(None).node)
+                cluster.kill_node(killed_names[0])
+            return result
+
+        cluster.store.apply_transaction = apply_and_kill
+        for _ in cut_power(cluster, cluster.list_names(NodeKind.READOUT)[:2]):
+            await asyncio.sleep(15)
+            events = [event for event in cluster.read_table(EVENTS).values() if event.kind == "alarm_raised"]
+            assert killed_names and {event.message.partition(":")[0] for event in events} == read_alarms(cluster).keys()
+
+    run_health_script(play_script)
+
+
 def test_idle_cluster_stores_its_periodic_records_in_one_commit_per_second():
     async def play_script(cluster, _operator):
         await asyncio.sleep(10)

@@ -77,7 +77,6 @@ class RunStateRecovery:
             activate()
             while not (await self._collect_state() and await self._restore_control(evidence)):
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
-            self._store.record_event("store_older", f"etcd is older than the cluster: {evidence}")
         self._evidence, self._awaited_servers = None, set()
         self._detector.has_seen_active_controller = True
         self._requests.listeners.append(self._observe_request)
@@ -181,6 +180,7 @@ class RunStateRecovery:
             trimmed_ticks = {parse_log_key(TRIMS, key): tick for key, tick in mirror.get_view(TRIMS).values.items()}
             rebuild = mirror.get_view(ARCHIVE_REBUILD).get() or build_archive_rebuild(trimmed_ticks)
             puts[ARCHIVE_REBUILD.prefix] = ARCHIVE_REBUILD.encode(rebuild)
+        puts |= self._store.build_event_put("store_older", f"etcd is older than the cluster: {evidence}")
         # Declared processes are placed again, with epochs that derive from this term.
         deletes = [RECOVERY.prefix, RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
         transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])

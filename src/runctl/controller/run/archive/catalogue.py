@@ -50,7 +50,7 @@ class Catalogue:
             except StoreUnavailableError:
                 await asyncio.sleep(SCAN_INTERVAL_S)
 
-    async def commit_files(self, files: Mapping[str, ArchiveFile | None]) -> None:
+    async def commit_files(self, files: Mapping[str, ArchiveFile | None], event_puts: Mapping[str, bytes] = {}) -> None:
         """Write or, for None, delete entries. Return only when the catalogue in memory is known to match etcd."""
         values = {CATALOGUE.build_key(name): CATALOGUE.encode(file) if file else None for name, file in files.items()}
         puts = {key: value for key, value in values.items() if value is not None}
@@ -60,7 +60,7 @@ class Catalogue:
                 deletes.append(RESTORED_OFFSITE_COPIES.build_key(name, self.files[name].sha256))
         while any(self.files.get(name) != file for name, file in files.items()):
             compares = {key: self._revisions.get(key, ABSENT_REVISION) for key in values}
-            result = await self._store.commit(Transaction(compares, puts, deletes))
+            result = await self._store.commit(Transaction(compares, {**puts, **event_puts}, deletes))
             if result.outcome is Outcome.APPLIED:
                 for key, value in values.items():
                     self._apply_entry(Entry(key, value, result.revision))

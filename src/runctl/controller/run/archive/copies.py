@@ -290,11 +290,12 @@ class CopyReconciler:
             return False
         if not self._should_archive_again(file) or self.is_partly_trimmed(file):
             return False
-        await self._catalogue.commit_files({file.name: replace(file, state=FileState.WITHDRAWN)})
+        message = f"{file.name} has no usable copy, so its data is archived again"
+        event_puts = self._store.build_event_put("file_withdrawn", message)
+        await self._catalogue.commit_files({file.name: replace(file, state=FileState.WITHDRAWN)}, event_puts)
         # Otherwise the archiver from which the file could not be copied might also write its replacement.
         for view in self._pool.list_holders(file):
             view.mark_slow()
-        self._store.record_event("file_withdrawn", f"{file.name} has no usable copy, so its data is archived again")
         return True
 
     def _should_archive_again(self, file: ArchiveFile) -> bool:

@@ -131,10 +131,11 @@ class ArchiveLossRecorder:
         """Write or, for None, delete losses. Return whether that is known to have applied."""
         compares = {ARCHIVE_LOSSES.build_key(name): self._view.get_revision(name) for name in changes}
         puts = {ARCHIVE_LOSSES.build_key(name): ARCHIVE_LOSSES.encode(loss) for name, loss in changes.items() if loss}
+        if lost_names := [name for name, loss in changes.items() if loss and loss.reason.is_loss]:
+            puts |= self._store.build_event_put(
+                "storage_lost", f"the archived data in {format_names(lost_names)} is lost"
+            )
         result = await self._store.commit(Transaction(compares, puts, [key for key in compares if key not in puts]))
         if result.outcome is Outcome.APPLIED:
             await self._mirror.catch_up(result.revision)
-        lost_names = [name for name, loss in changes.items() if loss and loss.reason.is_loss]
-        if lost_names and result.outcome is Outcome.APPLIED:
-            self._store.record_event("storage_lost", f"the archived data in {format_names(lost_names)} is lost")
         return result.outcome is Outcome.APPLIED
