@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -71,22 +71,22 @@ class ReleaseService:
                 "etcd has no quorum, so the file catalogue cannot change; try again later", "unavailable"
             )
 
-    async def _iterate_committed_names(self, files: list[ArchiveFile]) -> AsyncIterator[str]:
-        """Commit those of `files` that differ from the catalogue, and yield each transaction's names as text."""
+    async def _commit_files(self, files: list[ArchiveFile], kind: str, actor: str, prefix: str, suffix: str) -> None:
+        """Commit those of `files` that differ from the catalogue. Each transaction's event has their names."""
         files = [file for file in files if file != self._catalogue.files.get(file.name)]
         for index in range(0, len(files), KEYS_PER_TRANSACTION):
             batch = {file.name: file for file in files[index : index + KEYS_PER_TRANSACTION]}
-            await self._catalogue.commit_files(batch)
-            yield ", ".join(batch)
+            event_puts = self._store.build_event_put(kind, prefix + ", ".join(batch) + suffix, actor=actor)
+            await self._catalogue.commit_files(batch, event_puts)
 
     async def _mark_files_copied(self, _: Connection, request: MarkFilesCopied) -> MarkedFiles:
         await self._wait_until_writable()
         async with self._catalogue.lock:
             selected = await self._select_files_to_change(request.selection, request.plan)
             files = [replace(file, offsite_copy=request.copy) for file in selected if file.state is FileState.STORED]
-            async for names in self._iterate_committed_names([] if request.is_dry_run else files):
-                message = f"{names} copied to {request.copy.location}"
-                self._store.record_event("files_copied", message, actor=request.copy.operator)
+            if not request.is_dry_run:
+                suffix = f" copied to {request.copy.location}"
+                await self._commit_files(files, "files_copied", request.copy.operator, "", suffix)
             return MarkedFiles([file.name for file in files])
 
     async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
@@ -121,9 +121,9 @@ class ReleaseService:
                 )
             note = " (forced, without a recorded off-site copy)" if uncopied_names else ""
             note += " (forced, although an unchecked copy may be intact)" if unchecked_names else ""
-            async for names in self._iterate_committed_names([] if request.is_dry_run else result.released):
-                message = f"released {names}: {request.reason}{note}"
-                self._store.record_event("files_released", message, actor=request.operator)
+            if not request.is_dry_run:
+                suffix = f": {request.reason}{note}"
+                await self._commit_files(result.released, "files_released", request.operator, "released ", suffix)
             return result
 
     def _lacks_offsite_copy(self, file: ArchiveFile, spans: list[Span]) -> bool:
