@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.archive.ring_reader import RingReader
@@ -13,6 +14,7 @@ from runctl.model.blocks import LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import MAX_TICK, to_seconds, to_ticks
+from runctl.protocol.frontend import ReadRings
 from runctl.sim.faults import FaultKind
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs
@@ -119,5 +121,29 @@ def test_api_server_whose_link_to_a_frontend_is_cut_reads_it_through_a_writer():
         with hold_fault(faults.cut_links, cluster, [API_HOST], [FRONTEND.host]):
             await follower.follow_slots(3)
         assert set(map(describe_origin, follower.records[1])) == {"ring"}
+
+    run_script(play_script)
+
+
+def test_slow_frontend_delays_the_slots_of_another_by_one_read(monkeypatch):
+    async def send_slowly(reader, _route, reads, timeout_s):
+        await asyncio.sleep(0.55 * any(read.slot == 2 for read in reads))
+        return await reader._frontend_peers.call(FRONTEND, ReadRings(reads, is_live=True), timeout_s)
+
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=True)
+        await follower.follow_slots(1)
+        context, slow_address = follower.context, FRONTEND._replace(port=1)
+        slots = tuple(replace(slot, frontend=slow_address) if slot.slot == 2 else slot for slot in context.spec.slots)
+        context.spec = replace(context.spec, slots=slots)
+        lags_s, end_tick = [], cluster.get_present_tick() + to_ticks(20)
+        with monkeypatch.context() as patch:
+            patch.setattr(RingReader, "_send_reads", send_slowly)
+            while cluster.get_present_tick() < end_tick:
+                await follower._read_batch()
+                lags_s.append(to_seconds(cluster.get_present_tick() - follower.unread[1][-1][0]))
+        assert max(lags_s) < 1
+        assert to_seconds(end_tick - follower.unread[2][-1][0]) < 5
 
     run_script(play_script)

@@ -7,6 +7,7 @@ does not stop the trigger as well.
 
 import asyncio
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -14,7 +15,7 @@ from runctl.archive.background_reads import BackgroundReads
 from runctl.archive.follower_source import FollowerSource
 from runctl.archive.following import BATCH_BYTES, SavedBatchReader, sort_blocks
 from runctl.archive.ring_reader import RingBatch, RingReader
-from runctl.frontend.clock import ProcessClock
+from runctl.frontend.clock import ProcessClock, get_monotonic_time
 from runctl.frontend.replies import RingGeometry
 from runctl.frontend.routes import build_routes
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
@@ -40,6 +41,8 @@ from runctl.transport.peers import PeerPool
 
 # The rings' data waits at most this long for that of other sources.
 STORAGE_WAIT_S = 0.05
+# Once one front-end has been read, the others get further requests for this long.
+FRONTEND_WAIT_S = 0.2
 
 
 class LiveSource:
@@ -81,8 +84,7 @@ class LiveSource:
                 deferred.append(log_range)
             elif slot := spec.slots_by_id.get(log_range.slot):
                 groups[readers[slot.frontend]].append(log_range)
-        reads = [reader.read_ranges(ranges, geometry, BATCH_BYTES // len(groups)) for reader, ranges in groups.items()]
-        ring_batches = await asyncio.gather(*reads)
+        ring_batches = await _read_frontends(groups, geometry)
         blocks: list[Block] = []
         empty_batch = RingBatch([], self._estimate_oldest_tick(geometry))
         expired = _list_expired_ranges(deferred, empty_batch)
@@ -145,6 +147,21 @@ class LiveSource:
                 unrequested = intersect_ranges(undecided, log.unrequested_ranges)
                 blocks += [build_gap_block(slot, stream, Gap(*part, GapReason.NOT_REQUESTED)) for part in unrequested]
         return blocks + (await self._saved_reader.read_batch(logs, expired)).blocks
+
+
+async def _read_frontends(groups: dict[RingReader, list[LogRange]], geometry: RingGeometry) -> list[RingBatch | None]:
+    """A front-end behind a slow link never catches up, so it must not be read until it has."""
+    deadline = math.inf
+
+    async def read_frontend(reader: RingReader, ranges: list[LogRange]) -> RingBatch | None:
+        nonlocal deadline
+        batch = await reader.read_ranges(ranges, geometry, max_bytes, lambda: get_monotonic_time() > deadline)
+        if batch:
+            deadline = min(deadline, get_monotonic_time() + FRONTEND_WAIT_S)
+        return batch
+
+    max_bytes = BATCH_BYTES // max(1, len(groups))
+    return await asyncio.gather(*map(read_frontend, groups, groups.values()))
 
 
 def _list_expired_ranges(ranges: list[LogRange], ring_batch: RingBatch) -> list[LogRange]:

@@ -7,7 +7,7 @@ however many followers it serves. So a writer's read never queues behind much li
 import asyncio
 import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from runctl.archive.tables import convert_chunks
@@ -57,11 +57,16 @@ class RingReader:
         self._failure_time = -math.inf
         self._search: asyncio.Task[None] | None = None
 
-    async def read_ranges(self, ranges: list[LogRange], geometry: RingGeometry, max_bytes: int) -> RingBatch | None:
-        """Return about `max_bytes` of what the rings hold of `ranges`, or None if the front-end cannot be read now."""
+    async def read_ranges(
+        self, ranges: list[LogRange], geometry: RingGeometry, max_bytes: int, is_overdue: Callable[[], bool]
+    ) -> RingBatch | None:
+        """Return about `max_bytes` of what the rings hold of `ranges`, or None if the front-end cannot be read now.
+
+        No further request is sent once `is_overdue`.
+        """
         batch, newest_tick = None, MAX_TICK
         blocks: list[Block] = []
-        while ranges and max_bytes > 0 and (data := await self._read_rings(ranges, geometry)):
+        while ranges and max_bytes > 0 and (data := await self._read_rings(ranges, geometry, is_overdue)):
             # What the rings get during this call is left for the next one.
             newest_tick = min(newest_tick, data.newest_tick)
             batch = RingBatch(blocks, data.oldest_tick)
@@ -75,9 +80,11 @@ class RingReader:
             ranges = remainders
         return batch
 
-    async def _read_rings(self, ranges: list[LogRange], geometry: RingGeometry) -> RingData | None:
+    async def _read_rings(
+        self, ranges: list[LogRange], geometry: RingGeometry, is_overdue: Callable[[], bool]
+    ) -> RingData | None:
         async with self._lock:
-            if (route := await self._wait_for_route()) is None:
+            if is_overdue() or (route := await self._wait_for_route()) is None:
                 return None
             reads, request_time = self._plan_reads(ranges, geometry), get_monotonic_time()
             try:
