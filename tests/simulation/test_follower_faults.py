@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from runctl.api.schemas.base import TRY_NEXT_HEADER
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.archive.ring_reader import RingReader
 from runctl.archive.source import SavedLog
@@ -145,5 +146,27 @@ def test_slow_frontend_delays_the_slots_of_another_by_one_read(monkeypatch):
                 lags_s.append(to_seconds(cluster.get_present_tick() - follower.unread[1][-1][0]))
         assert max(lags_s) < 1
         assert to_seconds(end_tick - follower.unread[2][-1][0]) < 5
+
+    run_script(play_script)
+
+
+def test_live_follower_is_sent_on_now_and_then_while_its_server_cannot_read_its_backlog():
+    async def count_redirects(follower, duration_s):
+        redirect_count, end_time = 0, asyncio.get_running_loop().time() + duration_s
+        while asyncio.get_running_loop().time() < end_time:
+            redirect_count += TRY_NEXT_HEADER in (await follower._read_batch()).headers
+        return redirect_count
+
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=True)
+        clock_task = asyncio.create_task(follower.context.clock.run())
+        await asyncio.sleep(cluster.spec.ring_depth_s + 3)
+        storage_hosts = [faults.get_host(cluster, name) for name in cluster.list_names(NodeKind.STORAGE)]
+        with hold_fault(faults.cut_links, cluster, [API_HOST], storage_hosts):
+            assert 1 <= await count_redirects(follower, 20) <= 10
+        await count_redirects(follower, 10)
+        assert await count_redirects(follower, 5) == 0
+        clock_task.cancel()
 
     run_script(play_script)

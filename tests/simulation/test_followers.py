@@ -71,7 +71,8 @@ class Follower:
 
     async def _read_batch(self):
         request = FollowRequest(live=self._live, unread=self.unread, wait_s=1)
-        for block in (await read_unread_ranges(self.context, None, request)).blocks:
+        response = await read_unread_ranges(self.context, None, request)
+        for block in response.blocks:
             ticks = [(block.start_tick, block.end_tick)]
             assert not subtract_ranges(ticks, self.unread[block.slot]), "a tick was delivered twice"
             self.unread[block.slot] = subtract_ranges(self.unread[block.slot], ticks)
@@ -79,6 +80,7 @@ class Follower:
                 expected_payload = build_payload(block.slot, Stream.REDUCED, record.start_tick)
                 assert isinstance(record, Gap) or record.payload == expected_payload
                 self.records[block.slot].append(record)
+        return response
 
 
 def hold_fault(fault, *arguments):

@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 from runctl.archive.background_reads import BackgroundReads
 from runctl.archive.follower_source import FollowerSource
-from runctl.archive.following import BATCH_BYTES, SavedBatchReader, sort_blocks
+from runctl.archive.following import BATCH_BYTES, SavedBatch, SavedBatchReader, has_unlocated_range, sort_blocks
 from runctl.archive.ring_reader import RingBatch, RingReader
 from runctl.frontend.clock import ProcessClock, get_monotonic_time
 from runctl.frontend.replies import RingGeometry
@@ -43,6 +43,8 @@ from runctl.transport.peers import PeerPool
 STORAGE_WAIT_S = 0.05
 # Once one front-end has been read, the others get further requests for this long.
 FRONTEND_WAIT_S = 0.2
+# The next API server may be down, which delays the rings' data. So followers are sent on only this often.
+REDIRECT_INTERVAL_S = 2.0
 
 
 class LiveSource:
@@ -60,6 +62,9 @@ class LiveSource:
         self._saved_reader = SavedBatchReader()
         self._expired_reads = BackgroundReads(STORAGE_WAIT_S)
         self._gap_reads = BackgroundReads(STORAGE_WAIT_S)
+        # The logs whose latest read from storage was partial.
+        self._failed_logs: set[LogId] = set()
+        self._redirect_time = -math.inf
 
     def close(self) -> None:
         self._frontend_peers.close()
@@ -67,7 +72,7 @@ class LiveSource:
         self._expired_reads.close()
         self._gap_reads.close()
 
-    async def read_batch(self, unread: list[LogRange]) -> list[Block]:
+    async def read_batch(self, unread: list[LogRange]) -> SavedBatch:
         """Return parts of `unread`, by slot and tick. Raise UnreachableError if this server can read no ring."""
         if (present_tick := self._clock.get_present_tick()) is None:
             raise UnreachableError(f"no front-end has answered the API server on {self._server_name} yet")
@@ -104,7 +109,15 @@ class LiveSource:
             self._expired_reads.take_blocks(expired, lambda: self._read_expired_ranges(expired)),
             self._gap_reads.take_blocks(list(gaps), lambda: self._resolve_ring_gaps(gaps)),
         )
-        return sort_blocks([*(block for block in blocks if not block.gap_reason), *expired_blocks, *gap_blocks])
+        blocks = sort_blocks([*(block for block in blocks if not block.gap_reason), *expired_blocks, *gap_blocks])
+        return SavedBatch(blocks, self._decide_redirect([*expired, *gaps]))
+
+    def _decide_redirect(self, stored_ranges: list[LogRange]) -> bool:
+        """Return whether a follower that needs `stored_ranges` from storage should try another API server."""
+        has_failed = any((slot, stream) in self._failed_logs for slot, stream, _, _ in stored_ranges)
+        if is_due := has_failed and get_monotonic_time() >= self._redirect_time + REDIRECT_INTERVAL_S:
+            self._redirect_time = get_monotonic_time()
+        return is_due
 
     def _get_readers(self, spec: ClusterSpec) -> dict[Address, RingReader]:
         if spec is not self._readers_spec:
@@ -139,14 +152,24 @@ class LiveSource:
 
     async def _read_expired_ranges(self, expired: list[LogRange]) -> list[Block]:
         """A requested tick that is not saved yet stays unread, because a writer may still hold it in memory."""
-        logs = await self._saved.open_logs(expired)
+        log_ids = {(slot, stream) for slot, stream, _, _ in expired}
+        try:
+            logs = await self._saved.open_logs(expired)
+        except TransportError:
+            self._failed_logs |= log_ids
+            raise
         blocks = []
         for slot, stream, start_tick, end_tick in expired:
             if log := logs.get((slot, stream)):
                 undecided = clip_ranges([*log.layout.pending, (log.layout.saved_tick, MAX_TICK)], start_tick, end_tick)
                 unrequested = intersect_ranges(undecided, log.unrequested_ranges)
                 blocks += [build_gap_block(slot, stream, Gap(*part, GapReason.NOT_REQUESTED)) for part in unrequested]
-        return blocks + (await self._saved_reader.read_batch(logs, expired)).blocks
+        batch = await self._saved_reader.read_batch(logs, expired)
+        if batch.is_partial or has_unlocated_range(logs, expired):
+            self._failed_logs |= log_ids
+        else:
+            self._failed_logs -= log_ids
+        return blocks + batch.blocks
 
 
 async def _read_frontends(groups: dict[RingReader, list[LogRange]], geometry: RingGeometry) -> list[RingBatch | None]:

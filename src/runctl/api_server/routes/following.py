@@ -14,7 +14,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
 from runctl.archive.following import SavedBatch, has_unlocated_range, iterate_readable_ranges
-from runctl.model.blocks import Block, LogRange, raise_epochs
+from runctl.model.blocks import LogRange, raise_epochs
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MIN_TICK, to_seconds
 from runctl.transport.errors import TransportError
@@ -40,7 +40,7 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
     ]
     try:
         if request.live:
-            batch = SavedBatch(await _read_live_blocks(context, unread, request.wait_s), is_partial=False)
+            batch = await _read_live_blocks(context, unread, request.wait_s)
         else:
             batch = await _read_saved_blocks(context, unread, request.wait_s)
     except TransportError as error:
@@ -61,7 +61,7 @@ async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s
     return batch._replace(is_partial=batch.is_partial or has_unlocated_range(logs, unread))
 
 
-async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> list[Block]:
+async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> SavedBatch:
     deadline = time.monotonic() + wait_s
     newest_tick = max((log_range.start_tick for log_range in unread), default=MIN_TICK)
     lag_s = max(0.0, to_seconds((context.clock.get_present_tick() or newest_tick) - newest_tick))
@@ -69,7 +69,7 @@ async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s:
     while True:
         await asyncio.sleep(max(0.0, min(delay_s, deadline - time.monotonic())))
         async with context.get_service(ReadQueues).live_reads.admit_read():
-            blocks = await context.get_service(FollowerReads).live.read_batch(unread)
-        if blocks or time.monotonic() >= deadline:
-            return blocks
+            batch = await context.get_service(FollowerReads).live.read_batch(unread)
+        if batch.blocks or batch.is_partial or time.monotonic() >= deadline:
+            return batch
         delay_s = LIVE_INTERVAL_S
