@@ -170,3 +170,33 @@ def test_live_follower_is_sent_on_now_and_then_while_its_server_cannot_read_its_
         clock_task.cancel()
 
     run_script(play_script)
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+def test_slow_copies_of_one_slot_delay_no_saved_data_of_another(monkeypatch, is_readable):
+    read_blocks = SavedLog.read_blocks
+
+    async def read_slowly(log, *arguments):
+        if log.layout.slot == 2:
+            await asyncio.sleep(10)
+            if not is_readable:
+                raise UnreadableRangeError("no copy answered")
+        return await read_blocks(log, *arguments)
+
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        follower = Follower(cluster, live=False)
+        await follower.follow_slots(1)
+        watcher = asyncio.create_task(follower.context.get_service(FollowerReads).watcher.run())
+        lags_s, start_tick = [], cluster.get_present_tick()
+        with monkeypatch.context() as patch:
+            patch.setattr(SavedLog, "read_blocks", read_slowly)
+            while cluster.get_present_tick() < start_tick + to_ticks(25):
+                await follower._read_batch()
+                lags_s.append(to_seconds(cluster.get_present_tick() - follower.unread[1][0][0]))
+        watcher.cancel()
+        assert max(lags_s) < 2
+        assert (follower.unread[2][0][0] > start_tick) == is_readable
+        await follower.follow_slots(15)
+
+    run_script(play_script)

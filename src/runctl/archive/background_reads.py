@@ -33,14 +33,19 @@ class _Read:
 
 
 class BackgroundReads:
-    def __init__(self, wait_s: float) -> None:
+    def __init__(self, wait_s: float, max_read_count: int = MAX_READ_COUNT) -> None:
         """Requests wait for the first `wait_s` of a read, and not at all for a retry."""
         self._wait_s = wait_s
+        self._max_read_count = max_read_count
         self._reads: dict[RangeStarts, _Read] = {}
 
     def close(self) -> None:
         while self._reads:
             self._reads.popitem()[1].task.cancel()
+
+    def has_read(self, log_range: LogRange) -> bool:
+        """Return whether a read of `log_range` alone is in progress, or has a result that no request has taken."""
+        return frozenset([(log_range.slot, log_range.stream, log_range.start_tick)]) in self._reads
 
     async def take_blocks(self, ranges: Sequence[LogRange], read_blocks: BlockReader) -> list[Block]:
         """Return the blocks of `ranges` that are ready. Call `read_blocks` unless a read of them is in progress."""
@@ -69,7 +74,7 @@ class BackgroundReads:
             finally:
                 loop.call_later(RESULT_RETENTION_S, self._discard_read, key, wait_deadline)
 
-        if len(self._reads) >= MAX_READ_COUNT:
+        if len(self._reads) >= self._max_read_count:
             self._reads.pop(next(iter(self._reads))).task.cancel()
         loop = asyncio.get_running_loop()
         wait_deadline = loop.time() + wait_s

@@ -3,7 +3,9 @@
 import asyncio
 import heapq
 import logging
-from collections.abc import Callable, Iterable, Iterator, Mapping
+import math
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from functools import partial
 from typing import NamedTuple
 
 from runctl.archive.background_reads import BackgroundReads
@@ -23,8 +25,12 @@ BATCH_BYTES = 8 * 2**20
 _BATCH_CONCURRENCY = 32
 # After this long, a batch goes on without its archived ranges.
 ARCHIVE_WAIT_S = 2.0
+# The same for the reads from storage nodes that have not finished. They go on in the background.
+UNDERGROUND_WAIT_S = 1.0
+_MAX_OVERDUE_READ_COUNT = 8 * _BATCH_CONCURRENCY
 
 Logs = Mapping[LogId, SavedLog]
+PrefixReader = Callable[[SavedLog, LogRange], Awaitable[list[Block]]]
 
 
 class SavedTickWatcher:
@@ -120,19 +126,21 @@ class SavedBatch(NamedTuple):
 
 
 class SavedBatchReader:
-    """Reads the archive in the background, because a cut surface link costs seconds for each archived range."""
+    """Reads in the background what is slow. A cut surface link or a dead storage node costs seconds for each range."""
 
     def __init__(self) -> None:
         self._archive_reads = BackgroundReads(ARCHIVE_WAIT_S)
+        self._overdue_reads = BackgroundReads(0.0, _MAX_OVERDUE_READ_COUNT)
 
     def close(self) -> None:
+        self._overdue_reads.close()
         self._archive_reads.close()
 
     async def read_batch(self, logs: Logs, unread: Iterable[LogRange]) -> SavedBatch:
         """Return prefixes of the readable parts of `unread`. Later ticks pass an archived range only if that fails."""
 
         async def read_archived_ranges() -> list[Block]:
-            return (await _read_oldest_ranges(logs, archived)).blocks
+            return (await _read_oldest_ranges(logs, archived, _read_prefix)).blocks
 
         archived: list[LogRange] = []
         underground: list[LogRange] = []
@@ -145,16 +153,30 @@ class SavedBatchReader:
                 trimmed_tick = logs[log_range.slot, log_range.stream].layout.trimmed_tick
                 if trimmed_tick < log_range.end_tick:
                     underground.append(log_range._replace(start_tick=trimmed_tick))
-        blocks, is_partial = await _read_oldest_ranges(logs, underground)
+        deadline = asyncio.get_running_loop().time() + UNDERGROUND_WAIT_S
+        read_prefix = partial(self._read_prefix_until, deadline)
+        blocks, is_partial = await _read_oldest_ranges(logs, underground, read_prefix, deadline)
         return SavedBatch(sort_blocks([*archived_blocks, *blocks]), is_partial or is_archive_overdue)
+
+    async def _read_prefix_until(self, deadline: float, log: SavedLog, log_range: LogRange) -> list[Block]:
+        if self._overdue_reads.has_read(log_range):
+            return await self._overdue_reads.take_blocks([log_range], partial(_read_prefix, log, log_range))
+        read = asyncio.create_task(_read_prefix(log, log_range))
+        await asyncio.wait([read], timeout=max(0.0, deadline - asyncio.get_running_loop().time()))
+        return read.result() if read.done() else await self._overdue_reads.take_blocks([log_range], lambda: read)
 
 
 def sort_blocks(blocks: Iterable[Block]) -> list[Block]:
     return sorted(blocks, key=lambda block: (block.slot, block.start_tick))
 
 
-async def _read_oldest_ranges(logs: Logs, ranges: Iterable[LogRange]) -> SavedBatch:
-    """Return a prefix of each of the oldest `ranges`. One that cannot be read is left out."""
+async def _read_oldest_ranges(
+    logs: Logs, ranges: Iterable[LogRange], read_prefix: PrefixReader, deadline: float = math.inf
+) -> SavedBatch:
+    """Return a prefix of each of the oldest `ranges`. One that cannot be read is left out.
+
+    Each reader starts one read, and further ones only before `deadline`.
+    """
     remaining = [(log_range.start_tick, log_range) for log_range in ranges]
     heapq.heapify(remaining)
     batch: list[Block] = []
@@ -164,12 +186,14 @@ async def _read_oldest_ranges(logs: Logs, ranges: Iterable[LogRange]) -> SavedBa
         nonlocal byte_count, is_partial
         while remaining and byte_count < BATCH_BYTES:
             _, log_range = heapq.heappop(remaining)
-            blocks = await _read_prefix(logs[log_range.slot, log_range.stream], log_range)
+            blocks = await read_prefix(logs[log_range.slot, log_range.stream], log_range)
             batch.extend(blocks)
             is_partial |= not blocks
             byte_count += sum(block.size_bytes for block in blocks)
             if blocks and (next_tick := blocks[-1].end_tick) < log_range.end_tick:
                 heapq.heappush(remaining, (next_tick, log_range._replace(start_tick=next_tick)))
+            if asyncio.get_running_loop().time() >= deadline:
+                return
 
     async with asyncio.TaskGroup() as group:
         for _ in range(min(_BATCH_CONCURRENCY, len(remaining))):
