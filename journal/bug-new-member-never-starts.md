@@ -1,14 +1,15 @@
-# A new etcd member that had missed the `apply` blocked a cold start
+# A server that had missed an `apply` never learned of it
 
-**Found by** an independent model tester of the operator's tools.
+**Found by** two independent model testers, of the operator's tools and of the clients' record.
 
-**Symptom.** An `apply` gave the etcd role to a server that was off, and all power then failed. With every server up again, the old members waited for the new one without end.
+**Symptoms.** An `apply` gave the etcd role to a server that was off, and all power then failed. With every server up again, the old members waited for
+the new one without end. And a rack that was off while a controller was added stayed `down` for as long as that controller was active.
 
-**Cause.** An agent with a cached spec got a newer one only from an active run controller, which needs etcd. So the awaited supervisor was never started.
+**Cause.** Only the active controller sent a newer spec or the controllers' addresses. In the first case there was none, and in the second the server did not know it.
 
-**Fix.** A supervisor that waits without a quorum sends its newest spec, once a second, to the agent of each member that does not answer. The agent
-takes it if its generation is higher. Having every agent poll its peers was rejected: thousands would do so in each outage of the control plane.
+**Fix.** An agent without an active controller asks two other agents for a newer spec every 2 s, as a wiped one already did at its start. Every daemon
+without one asks its own agent, and dials that spec's controllers. A first fix had waiting etcd supervisors send the spec to silent members, and cured only the first case.
 
-**Test.** `test_new_member_that_missed_the_apply_starts_after_a_blackout` in `tests/cluster/store/test_outdated_bundle.py`.
+**Test.** `test_new_member_that_missed_the_apply_starts_after_a_blackout` and the next one in `tests/cluster/store/test_outdated_bundle.py`.
 
-**Cost.** One more request for the members' reports per second, and the spec for each silent member, while there is no quorum.
+**Cost.** During an outage of the control plane, each agent opens one connection per second, and each daemon a local one every 2 s.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import signal
@@ -22,6 +23,7 @@ from runctl.agent.output import get_output_path, read_output
 from runctl.agent.ports import PortAllocator
 from runctl.agent.reboot import RebootCommand
 from runctl.agent.replica_endpoints import keep_endpoints_current
+from runctl.agent.spec_gossip import adopt_peer_spec
 from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
@@ -30,9 +32,9 @@ from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import DATA_KINDS, FIRST_CELL, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
-from runctl.node.link import ControllerLink
+from runctl.node.link import SPEC_POLL_INTERVAL_S, ControllerLink
 from runctl.node.signals import Signal
-from runctl.node.spec_codec import pack_spec, unpack_spec
+from runctl.node.spec_codec import pack_spec
 from runctl.protocol.credentials import CheckCredentials
 from runctl.protocol.membership import NodeExit, ScheduleUpdate, SyncRunState
 from runctl.protocol.processes import (
@@ -53,11 +55,14 @@ from runctl.protocol.processes import (
 )
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_S = 5.0
 RETRY_INTERVAL_S = 0.5
+# In an outage of the control plane, each agent is also asked by about this many per poll interval.
+POLLED_PEER_COUNT = 2
 MIN_CACHE_WRITE_DELAY_S = 0.25
 # Of all agents together, after a transition. Their writes are spread over at least one second.
 CACHE_WRITES_PER_S = 150
@@ -124,7 +129,6 @@ class Agent:
         router = Router()
         router.add(ReadOutput, self._read_output)
         router.add(GetCachedSpec, self._get_cached_spec)
-        router.add(PackedSpec, self._accept_peer_spec)
         router.add(CheckCredentials, self._credentials.check_credentials)
         self._relay.add_handlers(router)
         self._handle_signals()
@@ -149,6 +153,7 @@ class Agent:
                 loops.append(
                     keep_endpoints_current(self._list_client_configs, lambda: self._cache.spec.list_api_endpoints())
                 )
+                loops.append(self._follow_peer_specs())
                 loops += map(self._supervisor.stop_late_process, late_queries)
                 tasks = [group.create_task(loop) for loop in loops]
                 await self._exit_requested.wait()
@@ -225,12 +230,6 @@ class Agent:
         self._spec_version = version
         self._spec_changed.notify()
 
-    def _accept_peer_spec(self, _: Connection, message: PackedSpec) -> None:
-        """An etcd supervisor sends the applied spec while it waits for this server's member."""
-        if unpack_spec(message.data).generation > self._cache.record.generation:
-            self._cache.set_spec(message.data)
-            self._spec_changed.notify()
-
     def _get_cached_spec(self, _: Connection, request: GetCachedSpec) -> PackedSpec:
         if (generation := self._cache.record.generation) <= request.known_generation:
             return PackedSpec(b"")
@@ -289,6 +288,16 @@ class Agent:
                     await self._restart_at_address(address)
             self._declare_processes()
             await self._spec_changed.wait(None if is_current else RETRY_INTERVAL_S)
+
+    async def _follow_peer_specs(self) -> None:
+        context = self._context
+        for attempt_index in itertools.count():
+            await asyncio.sleep(SPEC_POLL_INTERVAL_S)
+            if not self._link.is_connected:
+                seed = f"{context.node.name} {attempt_index}"
+                with contextlib.closing(PeerPool(context.network)) as peers:
+                    if await adopt_peer_spec(peers, self._cache, context.node, seed, POLLED_PEER_COUNT):
+                        self._spec_changed.notify()
 
     async def _restart_at_address(self, address: Address | None) -> None:
         """The server has left, returned or moved, so every listener and registration must be made anew."""

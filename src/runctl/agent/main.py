@@ -16,19 +16,19 @@ from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import build_socket_address
 from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
+from runctl.agent.spec_gossip import adopt_peer_spec
 from runctl.agent.startup import AGENT_LOCK_NAME, StartupError, find_port_conflicts
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes, select_spread_nodes
+from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
 from runctl.node.directories import ROOT_DIRECTORY
 from runctl.node.main import DAEMON_MODULES, LOG_FORMAT, build_context, set_process_title
-from runctl.node.peer_specs import fetch_peer_specs
-from runctl.node.spec_codec import pack_spec
 from runctl.transport.peers import PeerPool
 
 # The other kinds run on few servers and have heavy imports, which each loads after the fork.
 PRELOADED_KINDS = (NodeKind.READOUT, NodeKind.STORAGE)
 # The standard library imports these on first use.
 LAZY_MODULES = ("concurrent.futures.thread", "encodings.idna")
+STARTUP_PEER_COUNT = 8
 
 
 def preload_modules(*sdk_programs: str) -> None:
@@ -80,16 +80,9 @@ async def _run_daemon(bootstrap_node: NodeSpec, settings: AgentSettings, fork_se
 
 async def _fetch_applied_spec(node: NodeSpec, settings: AgentSettings, cache: AgentCache) -> None:
     """The bundle of a wiped server can name etcd members and controllers that were replaced long ago."""
-    spec = cache.spec
-    agents = [agent for agent in spec.list_nodes(NodeKind.AGENT) if agent.name != node.name]
-    servers = [agent.server for agent in select_spread_nodes(agents, node.name)]
-    network = build_context(node, spec, settings.server_directory, settings.credentials_directory).network
+    network = build_context(node, cache.spec, settings.server_directory, settings.credentials_directory).network
     with contextlib.closing(PeerPool(network)) as peers:
-        _, applied = await fetch_peer_specs(peers, servers, cache.record.generation)
-    applied_node = applied and applied.nodes_by_name.get(node.name)
-    # A server that is being added or moved starts from its bundle, which is newer.
-    if applied and applied_node and applied_node.address == node.address:
-        cache.set_spec(pack_spec(applied))
+        await adopt_peer_spec(peers, cache, node, node.name, STARTUP_PEER_COUNT)
 
 
 def _configure_logging(path: Path) -> None:

@@ -52,7 +52,7 @@ from runctl.etcd.wal import read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.spec import NodeSpec, ServerSpec
 from runctl.node.context import NodeContext
-from runctl.node.peer_specs import fetch_peer_specs, send_spec
+from runctl.node.peer_specs import fetch_peer_specs
 from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
@@ -143,16 +143,6 @@ class EtcdSupervisor:
                     controllers = self._newest_spec.list_controllers()
                     servers = [*(node.server for node in controllers), *self._report.member_servers]
                     await self._ask_agents(peers, servers, controllers)
-                    await self._inform_silent_members(peers)
-
-    async def _inform_silent_members(self, peers: PeerPool) -> None:
-        """An agent that missed its new etcd role would otherwise wait for a controller, which waits for etcd."""
-        spec = self._newest_spec
-        if spec.generation >= max(1, self._report.spec_generation):
-            servers = list_member_servers(spec)
-            reports = await fetch_member_reports(peers, servers, checks_connections=False)
-            running_names = {report.server for report in reports}
-            await send_spec(peers, [server for server in servers if server.name not in running_names], spec)
 
     async def _ask_agents(
         self, peers: PeerPool, servers: list[ServerSpec], controllers: Iterable[NodeSpec] = ()

@@ -56,7 +56,7 @@ class CellLinks:
     def _create_link(self, cell: CellId) -> ControllerLink:
         home_link, router = self.links[self.home_cell], _ChainedRouter(self._router)
         router.add(LeaveCell, lambda *_: self._leave_cell(cell))
-        link = ControllerLink(self._context, router)
+        link = ControllerLink(self._context, router, is_foreign=True)
         link.on_connect, link.on_leadership = home_link.on_connect, home_link.on_leadership
         link.on_schedule = home_link.accept_direct_schedule
         # A controller that remembers an earlier link of this process would ignore heartbeats that start again from 1.

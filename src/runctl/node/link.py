@@ -4,6 +4,7 @@ Readout processes and storage nodes connect to the controllers of their cell, an
 """
 
 import asyncio
+import contextlib
 import itertools
 import logging
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from runctl.model.identifiers import Address
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.timing import MIN_TIMER_DELAY_S, derive_timing
 from runctl.node.context import NodeContext
+from runctl.node.peer_specs import fetch_peer_specs
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import Message, ReplyT, Request
 from runctl.protocol.membership import (
@@ -30,17 +32,25 @@ from runctl.protocol.membership import (
 )
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import AuthenticationError, RefusedError, UnreachableError
+from runctl.transport.peers import PeerPool
 from runctl.transport.standing import REDIAL_INTERVAL_S
 from runctl.transport.timers import derive_timer_phase
 
 logger = logging.getLogger(__name__)
 
+# While there is no active controller, agents ask each other for a newer spec, and daemons ask their agent.
+SPEC_POLL_INTERVAL_S = 2.0
+
 
 class ControllerLink(Router):
     """Passes only the messages of the controller with the highest term to `router`. Call `run` in a task."""
 
-    def __init__(self, context: NodeContext, router: Router) -> None:
+    def __init__(self, context: NodeContext, router: Router, is_foreign: bool = False) -> None:
+        """The controllers of a cell that `is_foreign` send their addresses in JoinCell."""
         super().__init__()
+        self._is_foreign = is_foreign
+        # The generation of the spec that `addresses` is from.
+        self._address_generation = context.spec.generation
         self._context = context
         self._router = router
         self.heartbeat_sequences = itertools.count(1)
@@ -78,6 +88,8 @@ class ControllerLink(Router):
         context = self._context
         dialers: dict[Address, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as group:
+            if not self._is_foreign:
+                group.create_task(self._follow_agent_spec())
             for sequence in self.heartbeat_sequences:
                 for address in self.addresses:
                     if address not in dialers or dialers[address].done():
@@ -87,6 +99,20 @@ class ControllerLink(Router):
                 )
                 self._report_raised_marks()
                 await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
+
+    async def _follow_agent_spec(self) -> None:
+        """Only the active controller sends new addresses, and an `apply` that this daemon missed may have added it."""
+        context = self._context
+        while True:
+            await asyncio.sleep(SPEC_POLL_INTERVAL_S)
+            if self.is_connected:
+                continue
+            with contextlib.closing(PeerPool(context.network)) as peers:
+                _, spec = await fetch_peer_specs(peers, [context.node.server], self._address_generation)
+            if spec and spec.generation > self._address_generation and not self.is_connected:
+                self._address_generation = spec.generation
+                controllers = spec.list_controllers(context.spec.find_node_cell(context.node))
+                self.addresses = [node.address for node in controllers] or self.addresses
 
     def get_phase_delay(self, interval_s: float) -> float:
         """Return the time until a periodic timer is due. The timers of a process share a phase, and so wake-ups.
@@ -158,7 +184,7 @@ class ControllerLink(Router):
         if self._active and self._active is not connection:
             self._active.close(f"a controller took over with term={leadership.term}")
         self._active = connection
-        self.addresses = leadership.controllers
+        self.addresses, self._address_generation = leadership.controllers, leadership.spec_generation
         self.timing = leadership.timing
         spec_generation = max(self.marks.spec_generation, leadership.spec_generation)
         self.marks = replace(self.marks, term=leadership.term, spec_generation=spec_generation)

@@ -1,14 +1,13 @@
-"""Exchanges the applied spec with the agents and run controllers that have cached it, which needs no etcd."""
+"""Asks agents and run controllers for the applied spec that they have cached, which needs no etcd."""
 
 import asyncio
-import contextlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, ServerSpec, list_server_nodes
-from runctl.node.spec_codec import pack_spec, unpack_spec
-from runctl.protocol.processes import GetCachedSpec, PackedSpec
+from runctl.node.spec_codec import unpack_spec
+from runctl.protocol.processes import GetCachedSpec
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
@@ -35,15 +34,3 @@ async def fetch_peer_specs(
     replies = await asyncio.gather(*map(fetch_packed_spec, {node.address for node in (*agents, *controllers)}))
     newest = max(map(unpack_spec, set(filter(None, replies))), key=lambda spec: spec.generation, default=None)
     return PeerSpecs(sum(reply is not None for reply in replies), newest)
-
-
-async def send_spec(peers: PeerPool, servers: Iterable[ServerSpec], spec: ClusterSpec) -> None:
-    """Give the applied `spec` to the agents of `servers` that can be reached. They ignore it unless it is newer."""
-
-    async def send_message(address: Address) -> None:
-        with contextlib.suppress(TransportError):
-            (await peers.connect(address, QUERY_TIMEOUT_S)).send(PackedSpec(pack_spec(spec)))
-
-    await asyncio.gather(
-        *(send_message(agent.address) for server in servers for agent in list_server_nodes(server, NodeKind.AGENT))
-    )

@@ -10,6 +10,7 @@ from runctl.agent.cache import FILE_NAME
 from runctl.agent.output import get_output_path
 from runctl.etcd.process import DATA_DIRECTORY
 from runctl.etcd.wal import read_cluster_id
+from runctl.model.identifiers import NodeKind
 from runctl.sim.documents import format_document
 from runctl.sim.profiles import build_profile
 from tests.cluster.store.test_older_store import repeat_until_accepted
@@ -84,3 +85,33 @@ def test_new_member_that_missed_the_apply_starts_after_a_blackout(start_cluster)
     cluster.inject_fault("power-loss", "all")
     cluster.restore("all")
     wait_for_voters(cluster)
+
+
+def test_server_that_missed_the_apply_joins_the_new_controller(start_cluster):
+    cluster = start_cluster(overrides={"processes": []})
+    config, old_nodes = cluster.read_config(), cluster.spec.list_nodes(NodeKind.CONTROLLER)
+    cluster.inject_fault("power-loss", "server/r2-s2")
+    for server in (server for site in config["sites"] for rack in site["racks"] for server in rack["servers"]):
+        if server["name"] == "r4-s1":
+            server["roles"].append("controller")
+    repeat_until_accepted(lambda: cluster.client.apply_config(format_document(config)))
+    wait_until(
+        lambda: (
+            sum(
+                item.name.startswith("controller-r4-s1") and item.state == "running"
+                for item in cluster.client.list_processes()
+            )
+            == 2
+        )
+    )
+    cluster.inject_fault("pause", *(f"process/{node.name}" for node in old_nodes))
+    wait_until(lambda: cluster.client.get_status().active_controller == "r4-s1", 60)
+
+    cluster.restore("server/r2-s2")
+
+    def has_joined():
+        states = [process.state for process in cluster.client.list_processes() if process.server == "r2-s2"]
+        disks = [disk.state for disk in cluster.client.list_storage() if disk.server == "r2-s2"]
+        return set(states) == {"running"} and disks == ["ready"]
+
+    wait_until(has_joined, 60)
