@@ -8,8 +8,10 @@
 the cancellation never shortened the second.
 
 **Fix:** The agent drops an alert's window when the run controller reports the alert as expired, which is also when the writers drop
-it.
+it. A later tester cut a server off during the cancellation. Its agent missed the shortened window, and kept the extended one of an
+earlier schedule. So it now keeps only the latest schedule's windows, apart from those of the alerts that it holds.
 
-**Test:** `test_cancelled_drill_that_was_extended_ends_and_hides_no_later_dump`.
+**Test:** `test_cancelled_drill_that_was_extended_ends_and_hides_no_later_dump`, and
+`test_a_drill_whose_cancellation_was_missed_ends_with_the_next_schedule` in `tests/unit/agent/test_dumps.py`.
 
 **Cost:** Such a drill's `dump_end` comes when the drill is settled, which is a little after its cancellation.

@@ -12,10 +12,16 @@ from runctl.model.ticks import Tick, to_seconds
 MAX_CLOCK_DIFFERENCE_S = 5.0
 
 
+def _get_key(window: Window) -> tuple[Tick, Tick]:
+    return window.start_tick, window.accepted_tick
+
+
 class DumpTracker:
     def __init__(self) -> None:
         # Keyed by start tick and accepted tick, which stay the same when a drill is cancelled.
-        self._windows: dict[tuple[Tick, Tick], Window] = {}
+        self._alert_windows: dict[tuple[Tick, Tick], Window] = {}
+        # Only those of the latest schedule: an agent can miss the one that shortens a cancelled drill.
+        self._schedule_windows: dict[tuple[Tick, Tick], Window] = {}
         # The detector time minus the monotonic time.
         self._offset_s: float | None = None
         # The dump that the processes were told of before this agent started.
@@ -29,23 +35,29 @@ class DumpTracker:
     def observe_schedule(self, schedule: Schedule, present_tick: Tick | None, now: float) -> None:
         if present_tick is not None:
             self._offset_s = to_seconds(present_tick) - now
-        for window in schedule.windows:
-            if window.is_dump:
-                self._windows[window.start_tick, window.accepted_tick] = window
-                # The schedule knows more about this dump, such as that it was a drill and has been cancelled.
-                if self._adopted and self._adopted.start_tick == window.start_tick:
-                    self._adopted = None
+        self._schedule_windows = {_get_key(window): window for window in schedule.windows if window.is_dump}
+        for window in self._schedule_windows.values():
+            # The schedule knows more about this dump, such as that it was a drill and has been cancelled.
+            if self._adopted and self._adopted.start_tick == window.start_tick:
+                self._adopted = None
+        self._drop_shortened_alerts()
 
     def observe_alert(self, window: Window, now: float) -> None:
         """An alert arrives after its acceptance, so a late one can only delay the end that processes are told."""
         offset_s = to_seconds(window.accepted_tick) - now
         self._offset_s = offset_s if self._offset_s is None else max(self._offset_s, offset_s)
-        self._windows.setdefault((window.start_tick, window.accepted_tick), window)
+        self._alert_windows.setdefault(_get_key(window), window)
+        self._drop_shortened_alerts()
+
+    def _drop_shortened_alerts(self) -> None:
+        """Any other alert outlasts a schedule that lacks its dump, which may come from an older store."""
+        for key, window in list(self._alert_windows.items()):
+            if self._schedule_windows.get(key, window).stop_tick < window.stop_tick:
+                del self._alert_windows[key]
 
     def forget_alert(self, window: Window) -> None:
         """A schedule merges a further alert into the first window, so it never shortens that alert's own window."""
-        if self._windows.get(key := (window.start_tick, window.accepted_tick)) == window:
-            del self._windows[key]
+        self._alert_windows.pop(_get_key(window), None)
 
     def find_active_dump(self, now: float) -> ActiveDump | None:
         dumps = [dump for dump in (self._find_observed_dump(now), self._adopted) if dump and now < dump.end_time]
@@ -55,13 +67,13 @@ class DumpTracker:
         if self._offset_s is None:
             return None
         present_s = now + self._offset_s
-        self._windows = {
-            key: window for key, window in self._windows.items() if to_seconds(window.stop_tick) > present_s
+        self._alert_windows = {
+            key: window for key, window in self._alert_windows.items() if to_seconds(window.stop_tick) > present_s
         }
         windows = [
             window
-            for window in self._windows.values()
-            if to_seconds(window.accepted_tick) <= present_s + MAX_CLOCK_DIFFERENCE_S
+            for window in (*self._alert_windows.values(), *self._schedule_windows.values())
+            if to_seconds(window.accepted_tick) - MAX_CLOCK_DIFFERENCE_S <= present_s < to_seconds(window.stop_tick)
         ]
         if not windows:
             return None

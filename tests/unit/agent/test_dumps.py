@@ -52,3 +52,13 @@ def test_a_restarted_agent_keeps_the_dump_of_its_monitors_until_a_schedule_corre
     assert list_events({5: Schedule()}, adopted) == [(0, "dump_start"), (100, "dump_end")]
     cancelled = Schedule(windows=(build_window(1000, 1010),))
     assert list_events({10: cancelled}, adopted) == [(0, "dump_start"), (10, "dump_end")]
+
+
+def test_a_drill_whose_cancellation_was_missed_ends_with_the_next_schedule():
+    inputs = {0: Schedule(windows=(build_window(1000, 1100),)), 20: Schedule(), 30: build_window(1030, 1130)}
+    assert list_events(inputs) == [(0, "dump_start"), (20, "dump_end"), (30, "dump_start"), (130, "dump_end")]
+
+
+def test_a_schedule_without_a_held_alert_does_not_end_its_dump():
+    inputs = {0: build_window(1000, 1100), 1: Schedule(windows=(build_window(1000, 1100),)), 20: Schedule()}
+    assert list_events(inputs) == [(0, "dump_start"), (100, "dump_end")]
