@@ -22,7 +22,7 @@ from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.membership import ScheduleUpdate
 from runctl.protocol.windows import DeliverWindows, DeliveryReceipt, ShareWindows
-from runctl.runs.coverage import derive_schedule
+from runctl.runs.coverage import derive_schedule, list_record_slots
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
@@ -114,6 +114,10 @@ class WindowDelivery:
         """Return those of `required_slots` for which no writer confirms the committed `version`, or a later one."""
         if not await self._context.mirror.changed.wait_until(lambda: self._get_version() >= version, timeout_s):
             return sorted(required_slots)
+        # By the time of a repeat, the run may be settled, and a slot may have been removed and so have no writer.
+        control = self._context.mirror.get_view(CONTROL).get()
+        run_slots = {slot for run in control.runs.values() for slot in list_record_slots(run)} if control else set()
+        required_slots = required_slots & run_slots & self._context.spec.slots_by_id.keys()
         request = DeliverWindows(update=self._build_update())
         return (await self._collect_confirmations(request, required_slots, timeout_s)).list_unconfirmed_slots()
 

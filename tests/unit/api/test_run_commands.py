@@ -97,3 +97,13 @@ def test_resume_does_not_ask_a_controller(api):
     with pytest.raises(OutcomeUnknownError, match="the command is recorded"):
         api.create_client(failover_timeout_s=0).resume_run(wait=False)
     assert api.client.list_partitions()[0].state == "running"
+
+
+def test_repeated_start_needs_no_writer_once_its_run_is_settled(api):
+    store_configured_partition(api)
+    first = api.client.start_run(request_id="start", wait=False)
+    control = CONTROL.decode(api.store.get_entry(CONTROL.prefix).value)
+    settled = replace(control, runs={}, schedule_version=control.schedule_version + 1)
+    api.run_coroutine(api.store.commit(Transaction({}, {CONTROL.prefix: CONTROL.encode(settled)})))
+    api.held_slots.remove(3)
+    assert api.client.start_run(request_id="start", wait=False) == first
