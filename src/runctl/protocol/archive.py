@@ -287,3 +287,13 @@ class RestoreRemovedLogs(Request[RestoredLogs]):
     """
 
     trims: list[Trim]
+
+
+class UndergroundStatus(Message):
+    has_records: bool
+
+
+class GetUndergroundStatus(Request[UndergroundStatus]):
+    """Asks whether the logs have the records from which `file` was written. Those of a new installation do not."""
+
+    file: ArchiveFile

@@ -2,6 +2,7 @@ import asyncio
 import math
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -85,7 +86,8 @@ class Surface:
                 logged_release_names=set(),
             )
         self.views = list(pool.views.values())
-        self.reconciler = CopyReconciler(store, membership, self.catalogue, pool)
+        self.is_underground = AsyncMock(return_value=True)
+        self.reconciler = CopyReconciler(store, membership, self.catalogue, pool, self.is_underground)
         self.reconciler.are_trims_known = self.reconciler.is_underground_readable = True
         self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work, mirror)
         self.assigner = TaskAssigner(pool, term=1)

@@ -105,3 +105,14 @@ async def test_intact_copy_of_a_withdrawn_file_stays_until_its_ticks_are_trimmed
     surface.trim_file(FILE)
     await surface.reconciler.reconcile_copies()
     assert surface.views[0].delete_names == {FILE.name}
+
+
+@pytest.mark.parametrize("is_underground", [False, None])
+@run_in_loop
+async def test_file_is_not_withdrawn_unless_the_logs_have_its_records(is_underground):
+    surface = Surface()
+    surface.is_underground.return_value = is_underground
+    await surface.report_copies(FILE, CopyState.PUBLISHED)
+    await surface.report_copies(FILE, None)
+    assert surface.catalogue.files[FILE.name].state is FileState.STORED
+    assert surface.reconciler.at_risk_files == [FILE] * (is_underground is False)

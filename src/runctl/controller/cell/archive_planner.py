@@ -26,7 +26,7 @@ from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import DIRECTIVES, TRIMS, parse_log_key
 from runctl.etcd.store import StoreUnavailableError
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
-from runctl.model.archive import find_file_range
+from runctl.model.archive import find_file_range, iterate_log_ranges
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import SlotRecord
@@ -38,6 +38,7 @@ from runctl.model.ticks import (
     TickRange,
     ceil_to_grid,
     clip_ranges,
+    find_overlap,
     floor_to_grid,
     merge_ranges,
     subtract_ranges,
@@ -47,10 +48,12 @@ from runctl.model.ticks import (
 from runctl.protocol.archive import (
     ArchivePlan,
     CheckArchived,
+    GetUndergroundStatus,
     PlanArchive,
     PlannedFile,
     RestoreRemovedLogs,
     StreamRanges,
+    UndergroundStatus,
 )
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.storage import Trim
@@ -123,6 +126,7 @@ class ArchivePlanner:
     def add_handlers(self, router: Router) -> None:
         router.add(PlanArchive, self._plan_files)
         router.add(CheckArchived, self._check_archived)
+        router.add(GetUndergroundStatus, self._get_underground_status)
         router.add(RestoreRemovedLogs, RemovedLogRestorer(self._store, self._membership, self._table).restore_logs)
 
     def list_archived_ranges(self, slot: SlotId, stream: Stream, ticks: TickRange) -> list[TickRange] | None:
@@ -161,6 +165,18 @@ class ArchivePlanner:
                 raise RefusedError(
                     f"slot {slot} of {request.label} is not archived yet; see `runctl get storage`, and try again"
                 )
+
+    def _get_underground_status(self, _: Connection, request: GetUndergroundStatus) -> UndergroundStatus:
+        """A log that has forgotten the file's ticks has either not decided them, or has skipped them."""
+        file, table = request.file, self._table
+        has_records = file.start_tick == file.stop_tick
+        for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
+            if table.get_log_state(slot, stream).final_tick < end_tick:
+                return UndergroundStatus(has_records=False)
+            extents = table.extents.list_values(slot, stream)
+            has_extent = bool(extents[find_overlap(extents, start_tick, end_tick)])
+            has_records |= has_extent or bool(table.losses.list_losses(slot, stream, start_tick, end_tick))
+        return UndergroundStatus(has_records)
 
     async def _plan_files(self, _: Connection, request: PlanArchive) -> ArchivePlan:
         await self._wait_for_trims(request.trims_revision)

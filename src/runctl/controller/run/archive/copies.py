@@ -6,7 +6,7 @@ after a restore of etcd, is added to the catalogue unless other files hold its t
 """
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import filterfalse
 
@@ -42,6 +42,8 @@ class CopyReconciler:
     _membership: Membership
     _catalogue: Catalogue
     _pool: ArchiverPool
+    # Returns whether the logs have a file's records, or None if its cell does not answer.
+    _is_underground: Callable[[ArchiveFile], Awaitable[bool | None]]
 
     def __post_init__(self) -> None:
         self.trimmed_ticks: dict[LogId, Tick] = {}
@@ -56,6 +58,8 @@ class CopyReconciler:
         self.at_risk_files: list[ArchiveFile] = []
         # The number of files that this term has catalogued although some of their ticks were trimmed already.
         self.returned_file_count = 0
+        # The untrimmed files that cannot be archived again, because the logs have forgotten their records.
+        self._forgotten_names: set[str] = set()
         # The published files that stay on their disks, but out of the catalogue while others hold their ticks.
         self._replaced_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
@@ -106,7 +110,8 @@ class CopyReconciler:
 
     def _is_at_risk(self, file: ArchiveFile) -> bool:
         if file.name in self._catalogue.untrimmed_files:
-            return self.has_no_usable_copy(file) and self.is_partly_trimmed(file)
+            is_irreplaceable = file.name in self._forgotten_names or self.is_partly_trimmed(file)
+            return self.has_no_usable_copy(file) and is_irreplaceable
         return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._membership.spec.replica_count
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
@@ -288,7 +293,12 @@ class CopyReconciler:
         """Have the ticks of a file that has no copy archived again, if the storage nodes still hold them all."""
         if file.name not in self._catalogue.untrimmed_files or not self.are_trims_known:
             return False
-        if not self._should_archive_again(file) or self.is_partly_trimmed(file):
+        if file.name in self._forgotten_names or not self._should_archive_again(file) or self.is_partly_trimmed(file):
+            return False
+        # The lack of a trim proves nothing: a new installation has neither the trims nor the data.
+        if (is_underground := await self._is_underground(file)) is False:
+            self._forgotten_names.add(file.name)
+        if not is_underground or not self._should_archive_again(file):
             return False
         message = f"{file.name} has no usable copy, so its data is archived again"
         event_puts = self._store.build_event_put("file_withdrawn", message)

@@ -35,12 +35,12 @@ from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.alarms import ISOLATION_KEY
-from runctl.model.archive import ArchiveFile
+from runctl.model.archive import ArchiveFile, iterate_log_ranges
 from runctl.model.blocks import LogId
 from runctl.model.identifiers import CellId, NodeKind, Stream
 from runctl.model.slot_ranges import SlotRanges, expand_slots
 from runctl.model.ticks import MIN_TICK, Tick
-from runctl.protocol.archive import PlanArchive, WriteTask, list_stream_ranges
+from runctl.protocol.archive import GetUndergroundStatus, PlanArchive, WriteTask, list_stream_ranges
 from runctl.protocol.maintenance import DiskState
 from runctl.protocol.membership import StorageReport
 from runctl.transport.connection import Router
@@ -84,7 +84,7 @@ class ArchiveReconciler:
         self._catalogue = Catalogue(store)
         self._history = SpanHistory(store.mirror)
         self._pool = ArchiverPool(store, membership, cells, self._catalogue.unsettled_names)
-        self.copies = CopyReconciler(store, membership, self._catalogue, self._pool)
+        self.copies = CopyReconciler(store, membership, self._catalogue, self._pool, self._is_underground)
         self._assigner = TaskAssigner(self._pool, store.term)
         self.health = ArchiveHealth(store, membership, cells, self._pool, self.copies)
         self._losses = ArchiveLossRecorder(
@@ -143,6 +143,16 @@ class ArchiveReconciler:
         keys = {condition.key for summary in complete for condition in summary.conditions}
         self.copies.are_trims_known = len(complete) == len(self._cells.cell_ids)
         self.copies.is_underground_readable = self.copies.are_trims_known and keys.isdisjoint(_UNREADABLE_KEYS)
+
+    async def _is_underground(self, file: ArchiveFile) -> bool | None:
+        """A file holds the slots of one cell."""
+        cell = self._membership.spec.find_slot_cell(next(iterate_log_ranges(file.stream, file.ranges)).slot)
+        try:
+            return (await self._cells.call_cell(cell, GetUndergroundStatus(file))).has_records
+        except TransportError:
+            # Otherwise each further file of this pass would cost a timeout.
+            self.copies.are_trims_known = self.copies.is_underground_readable = False
+            return None
 
     async def _plan_files(self) -> dict[LogId, Tick]:
         """Have the cells plan the next files, and return the logs' new trimmed ticks."""
