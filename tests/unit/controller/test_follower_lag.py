@@ -8,21 +8,23 @@ from runctl.config import load_config
 from runctl.controller.cell.follower_backlogs import FollowerBacklogs
 from runctl.controller.run.processes import followers
 from runctl.etcd.replica_tables import CHECKPOINTS
+from runctl.model.control import ControlRecord
 from runctl.model.extents import Extent
 from runctl.model.followers import Checkpoint
 from runctl.model.identifiers import Stream
+from runctl.model.schedule import Exclusion
 from runctl.model.ticks import MAX_TICK, to_ticks
 from tests.support.api_server import CONFIG_TEXT
 
 
-def measure_lags(monkeypatch, steps):
+def measure_lags(monkeypatch, steps, change_cluster=lambda store, cells: None):
     """Each step has the trimmed time and the saved ranges, in seconds. The follower stays at 100 s."""
     monkeypatch.setattr(followers, "SCAN_INTERVAL_S", 0)
     store, membership, table, progress, clock = (MagicMock() for _ in range(5))
     membership.spec, membership.clock.time, progress.extents = load_config(CONFIG_TEXT), 0, defaultdict(list)
     checkpoint = Checkpoint(Stream.REDUCED, {0: [(to_ticks(100), MAX_TICK)]}, "{}")
     checkpoints = MagicMock(values={CHECKPOINTS.build_key("dqm", 0): checkpoint})
-    store.mirror.get_view().get.return_value = None
+    store.mirror.get_view().get.return_value, store.control = None, ControlRecord()
 
     backlogs, cells = FollowerBacklogs(membership, table, progress), MagicMock()
     cells.list_current_summaries.return_value = {0: None}
@@ -37,6 +39,7 @@ def measure_lags(monkeypatch, steps):
             for _ in range(10):
                 await asyncio.sleep(0)
             lags_s.append(monitor.statuses[0].lag_s)
+            change_cluster(store, cells)
         task.cancel()
         return lags_s
 
@@ -49,3 +52,17 @@ def test_trimming_past_a_pause_adds_no_lag(monkeypatch):
 
 def test_data_that_was_archived_before_the_first_scan_counts(monkeypatch):
     assert measure_lags(monkeypatch, [(130, [(130, 140)]), (140, [(140, 150)])]) == [40, 50]
+
+
+def test_lag_ends_with_the_cell_that_measured_it(monkeypatch):
+    def remove_cell(_store, cells):
+        cells.list_current_summaries.return_value = {}
+
+    assert measure_lags(monkeypatch, [(90, [(90, 130)])] * 2, remove_cell) == [30, 0]
+
+
+def test_backlog_of_an_excluded_slot_is_no_lag(monkeypatch):
+    def exclude_slot(store, _cells):
+        store.control = ControlRecord(exclusions=(Exclusion(slots=frozenset({0}), start_tick=0, operator="admin"),))
+
+    assert measure_lags(monkeypatch, [(90, [(90, 130)])] * 2, exclude_slot) == [30, 0]

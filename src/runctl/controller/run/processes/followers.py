@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from msgspec.structs import replace
 
@@ -56,6 +56,10 @@ def select_checkpoints(mirror: Mirror, checkpoints: TableView[Checkpoint]) -> It
         yield process, index, checkpoint
 
 
+def _omit_slots(checkpoint: Checkpoint, slots: Container[SlotId]) -> Checkpoint:
+    return replace(checkpoint, unread={slot: ranges for slot, ranges in checkpoint.unread.items() if slot not in slots})
+
+
 def _omit_slots_held_in_rollout(
     checkpoints: dict[str, Checkpoint], process_names: dict[str, str]
 ) -> dict[str, Checkpoint]:
@@ -70,8 +74,7 @@ def _omit_slots_held_in_rollout(
     result = dict(checkpoints)
     for name, checkpoint in checkpoints.items():
         if len(digests[process_names[name]]) > 1:
-            unread = {slot: ranges for slot, ranges in checkpoint.unread.items() if slot not in checkpoint.held_slots}
-            result[name] = replace(checkpoint, unread=unread)
+            result[name] = _omit_slots(checkpoint, checkpoint.held_slots)
     return result
 
 
@@ -96,7 +99,7 @@ class FollowerMonitor:
         self._heartbeats: dict[str, tuple[Tick, float]] = {}
         # By replica name: since when it has had a position in the future.
         self._future_position_times: dict[str, float] = {}
-        # Each cell's latest answer. A cell that does not answer keeps its previous one.
+        # Each cell's latest answer. A cell that does not answer keeps its previous one while it sends summaries.
         self._saved_lags: dict[CellId, FollowerLags] = {}
         # The last monotonic time at which each front-end was faulty.
         self._fault_times: dict[Address, float] = {}
@@ -161,16 +164,19 @@ class FollowerMonitor:
         self._heartbeats = {name: self._heartbeats[name] for name in progress}
 
     async def _fetch_saved_lags(self, checkpoints: dict[str, Checkpoint]) -> None:
+        excluded_slots = collect_slots(list_active_exclusions(self._store.control))
         request = MeasureFollowerLags(
-            {name: checkpoint for name, checkpoint in checkpoints.items() if not checkpoint.is_live}
+            {name: _omit_slots(item, excluded_slots) for name, item in checkpoints.items() if not item.is_live}
         )
+        cells = self._cells.list_current_summaries()
+        self._saved_lags = {cell: lags for cell, lags in self._saved_lags.items() if cell in cells}
 
         async def fetch_lags(cell: CellId) -> None:
             with contextlib.suppress(TransportError):
                 self._saved_lags[cell] = await self._cells.client.call_cell(cell, request, SCAN_INTERVAL_S / 2)
 
         if request.checkpoints:
-            await asyncio.gather(*map(fetch_lags, self._cells.list_current_summaries()))
+            await asyncio.gather(*map(fetch_lags, cells))
 
     def _measure_silence(self, name: str, checkpoint: Checkpoint) -> float:
         """Return the seconds since the follower's loop was last seen to store a checkpoint."""
