@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import sys
+import threading
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +22,8 @@ CONTROL_FD = 3
 DUMP_FD = 4
 CLIENT_CONFIG_FILE = "runctl-client.yaml"
 FORKABLE_MODULE_PREFIX = "runctl.sdk."
+# Without it, an update of the endpoints could write the previous launch's token over that of a new one.
+CLIENT_CONFIG_LOCK = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -39,8 +42,9 @@ class AgentSettings:
 def prepare_working_directory(settings: AgentSettings, launch: Launch) -> None:
     working_directory = settings.get_working_directory(launch.identity.name)
     working_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    (working_directory / CLIENT_CONFIG_FILE).touch(mode=0o600)
-    (working_directory / CLIENT_CONFIG_FILE).write_bytes(launch.client_config)
+    with CLIENT_CONFIG_LOCK:
+        (working_directory / CLIENT_CONFIG_FILE).touch(mode=0o600)
+        (working_directory / CLIENT_CONFIG_FILE).write_bytes(launch.client_config)
 
 
 def run_process(settings: AgentSettings, launch: Launch) -> None:

@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from runctl.agent.launcher import CLIENT_CONFIG_LOCK
 from runctl.node.files import write_file_atomically
 
 logger = logging.getLogger(__name__)
@@ -27,8 +28,8 @@ async def keep_endpoints_current(list_paths: Callable[[], list[Path]], list_endp
 def _update_files(paths: list[Path], endpoints: list[str]) -> None:
     for path in paths:
         try:
-            # A replica that is starting has not written its whole file yet.
-            with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            # A replica's file is missing before its launch, and incomplete after a failed one.
+            with CLIENT_CONFIG_LOCK, contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
                 config = msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
                 if config.get("endpoints") != endpoints:
                     write_file_atomically(path, msgspec.json.encode(config | {"endpoints": endpoints}))
