@@ -31,6 +31,14 @@ class FirstStart(Struct, frozen=True):
     wall_time: datetime
 
 
+class SuspendedSlots(Struct, frozen=True):
+    """The positions of the slots that the good version follows, and a version on trial does not."""
+
+    # That of the good version. The positions lapse when another version has become good.
+    version_digest: str
+    unread: UnreadRanges
+
+
 class Checkpoint(Struct, frozen=True):
     stream: Stream
     unread: UnreadRanges
@@ -49,6 +57,7 @@ class Checkpoint(Struct, frozen=True):
     slot_epochs: dict[SlotId, int] = {}
     # The slots of `unread` that the replica does not follow, and holds until their own replica takes them.
     held_slots: frozenset[SlotId] = frozenset()
+    suspended: SuspendedSlots | None = None
     # None in a checkpoint of release 0.3.0 or earlier.
     first_start: FirstStart | None = None
 
@@ -98,6 +107,15 @@ def correct_first_positions(
     start_tick = floor_to_grid(present_tick - to_ticks(elapsed_s + spec.ring_depth_s), spec.grid_ticks)
     first_position = [(first_start.tick, MAX_TICK)]
     return {slot: [(start_tick, MAX_TICK)] if ranges == first_position else ranges for slot, ranges in unread.items()}
+
+
+def collect_good_positions(checkpoint: Checkpoint | None, good_digest: str) -> UnreadRanges:
+    """Return those positions of `checkpoint` that the version with `good_digest` has stored."""
+    if checkpoint is None:
+        return {}
+    if checkpoint.suspended and checkpoint.suspended.version_digest == good_digest:
+        return checkpoint.suspended.unread
+    return checkpoint.unread if checkpoint.version_digest in (good_digest, "") else {}
 
 
 def merge_slot_epochs(slots: Iterable[SlotId], sources: Sequence[Mapping[SlotId, int]]) -> dict[SlotId, int]:

@@ -3,15 +3,16 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnauthenticatedError
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest
-from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.etcd.store import Transaction
 from runctl.model.followers import Checkpoint, assign_slots, redistribute_slots
 from runctl.model.identifiers import Stream
-from runctl.model.processes import ReplicaRecord
+from runctl.model.processes import ReplicaRecord, RolloutRecord
 from runctl.model.ticks import MAX_TICK
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
 from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
@@ -19,13 +20,13 @@ from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
 POSITION = {0: [(5, 10), (20, MAX_TICK)], 12: [(30, MAX_TICK)]}
 
 
-def build_placement(api, epoch):
-    record = ReplicaRecord(process=api.spec.processes[0], index=0, server="s1", epoch=epoch)
+def build_placement(api, epoch, process=None):
+    record = ReplicaRecord(process=process or api.spec.processes[0], index=0, server="s1", epoch=epoch)
     return Transaction({}, {REPLICAS.build_key("dqm-0"): REPLICAS.encode(record)})
 
 
-def place_replica(api, epoch):
-    api.run_coroutine(api.store.commit(build_placement(api, epoch)))
+def place_replica(api, epoch, process=None):
+    api.run_coroutine(api.store.commit(build_placement(api, epoch, process)))
     key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
     return api.create_client(sign_replica_token(key, ReplicaClaims("dqm-0", epoch, "viewer")))
 
@@ -80,3 +81,21 @@ def test_handover_from_many_large_checkpoints_fits_in_a_transaction(api):
     for index in range(2, 50):
         api.run_coroutine(api.store.commit(Transaction({}, {CHECKPOINTS.build_key("dqm", index): value})))
     assert place_replica(api, 1).save_checkpoint(CheckpointRequest()).unread == POSITION
+
+
+@pytest.mark.parametrize(("is_narrow_version_good", "expected_tick"), [(False, 30), (True, 900)])
+def test_slots_that_a_failed_version_did_not_follow_keep_their_position(api, is_narrow_version_good, expected_tick):
+    def set_good_version(version):
+        value = ROLLOUTS.encode(RolloutRecord(good_version=version))
+        api.run_coroutine(api.store.commit(Transaction({}, {ROLLOUTS.build_key("dqm"): value})))
+
+    narrow_version = replace(api.spec.processes[0], command=("narrow",))
+    set_good_version(api.spec.processes[0])
+    place_replica(api, 1).save_checkpoint(CheckpointRequest(unread=POSITION, state="{}"))
+    replica = place_replica(api, 2, narrow_version)
+    for _ in range(2):
+        replica.save_checkpoint(CheckpointRequest(slots="0", unread={0: [(900, MAX_TICK)]}, state="{}"))
+    if is_narrow_version_good:
+        set_good_version(narrow_version)
+    unread = place_replica(api, 3).save_checkpoint(CheckpointRequest()).unread
+    assert unread == {0: [(900, MAX_TICK)], 12: [(expected_tick, MAX_TICK)]}

@@ -19,15 +19,17 @@ from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
-from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
 from runctl.model.followers import (
     EMPTY_STATE,
     Checkpoint,
     FirstStart,
+    SuspendedSlots,
     UnreadRanges,
     assign_slots,
+    collect_good_positions,
     correct_first_positions,
     merge_slot_epochs,
     redistribute_slots,
@@ -71,6 +73,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             version_digest=compute_version_digest(replica.process),
             heartbeat_tick=MIN_TICK if is_starting else context.clock.get_present_tick() or MIN_TICK,
             first_start=first_start,
+            suspended=old.suspended if old else None,
         )
         if old and old.unread.keys() == new.unread.keys() == share:
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
@@ -183,7 +186,12 @@ async def _plan_handover(
     entries = (await context.store.get_range(prefix, compute_prefix_end(prefix))).entries
     old = {parse_replica_key(CHECKPOINTS, key)[1]: CHECKPOINTS.decode(value) for key, value, _ in entries if value}
     stored: dict[int, UnreadRanges] = {index: checkpoint.unread for index, checkpoint in old.items()}
-    positions = redistribute_slots(stored, assignment, replica.index, reported.unread, initial_tick)
+    rollout, _ = await context.read_record(ROLLOUTS, name)
+    good_digest = compute_version_digest(rollout.good_version) if rollout and rollout.good_version else ""
+    good_positions = collect_good_positions(old.get(replica.index), good_digest)
+    positions = redistribute_slots(stored, assignment, replica.index, good_positions | reported.unread, initial_tick)
+    suspended = {slot: ranges for slot, ranges in good_positions.items() if slot not in assignment}
+    is_on_trial = good_digest not in ("", reported.version_digest)
     new = {
         index: replace(checkpoint, unread=positions[index])
         for index, checkpoint in (old | {replica.index: reported}).items()
@@ -198,6 +206,7 @@ async def _plan_handover(
         held_slots=frozenset(slot for slot in positions[replica.index] if assignment[slot] != replica.index),
         slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs),
         first_start=first_start,
+        suspended=SuspendedSlots(good_digest, suspended) if suspended and is_on_trial else None,
     )
     puts: dict[str, bytes] = {}
     # A checkpoint that does not fit keeps its slots until a later handover. Removed replicas store none, so go first.
