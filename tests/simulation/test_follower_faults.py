@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from runctl.api.schemas.base import TRY_NEXT_HEADER
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.archive.ring_reader import RingReader
-from runctl.archive.source import SavedLog
+from runctl.archive.source import DataSource, SavedLog
 from runctl.archive.writer_directory import WriterDirectory
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import LogRange, build_gap_block
@@ -198,5 +198,34 @@ def test_slow_copies_of_one_slot_delay_no_saved_data_of_another(monkeypatch, is_
         assert max(lags_s) < 2
         assert (follower.unread[2][0][0] > start_tick) == is_readable
         await follower.follow_slots(15)
+
+    run_script(play_script)
+
+
+def test_slow_controller_delays_no_saved_data_that_the_writers_locate(monkeypatch):
+    open_logs, fetch_tails = DataSource.open_logs, WriterDirectory.fetch_tails
+
+    async def open_logs_slowly(source, ranges):
+        await asyncio.sleep(4)
+        return await open_logs(source, ranges)
+
+    async def play_script(cluster, _):
+        await asyncio.sleep(1)
+        monkeypatch.setattr(DataSource, "open_logs", open_logs_slowly)
+        monkeypatch.setattr(
+            WriterDirectory,
+            "fetch_tails",
+            lambda self, ticks: fetch_tails(self, {log_id: tick for log_id, tick in ticks.items() if log_id[0] == 1}),
+        )
+        follower = Follower(cluster, live=False)
+        watcher = asyncio.create_task(follower.context.get_service(FollowerReads).watcher.run())
+        lags_s, start_tick = [], cluster.get_present_tick()
+        while cluster.get_present_tick() < start_tick + to_ticks(20):
+            await follower._read_batch()
+            lags_s.append(to_seconds(cluster.get_present_tick() - follower.unread[1][0][0]))
+        watcher.cancel()
+        monkeypatch.undo()
+        assert max(lags_s) < 2
+        assert follower.unread[2][0][0] > start_tick + to_ticks(10)
 
     run_script(play_script)

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Any
 
+from runctl.archive.slow_queries import SlowQueries
 from runctl.archive.source import DataSource, SavedLog
 from runctl.archive.writer_directory import WriterDirectory
 from runctl.model.blocks import LogId, LogRange
@@ -108,6 +109,7 @@ class FollowerSource(DataSource):
         self.log_reader.failover_timeout_s = REPLICA_TIMEOUT_S
         self._get_spec = get_spec
         self._writers = WriterDirectory(get_spec, network, peers)
+        self._slow_queries = SlowQueries(super().open_logs)
         # When each storage node was first seen without a connection.
         self._disconnection_times: dict[str, float] = {}
 
@@ -126,7 +128,7 @@ class FollowerSource(DataSource):
             if log_id not in logs or intersect_ranges(tick_ranges, logs[log_id].unlocated_ranges)
         ]
         try:
-            controller_logs = await self._open_logs_by_cell(unlocated)
+            controller_logs = await self._open_logs_by_cell(unlocated, has_other_logs=bool(logs))
         except TransportError:
             if not logs:
                 raise
@@ -135,7 +137,7 @@ class FollowerSource(DataSource):
             controller_logs[log_id].unrequested_ranges = logs[log_id].unrequested_ranges
         return logs | controller_logs
 
-    async def _open_logs_by_cell(self, ranges: Sequence[LogRange]) -> dict[LogId, SavedLog]:
+    async def _open_logs_by_cell(self, ranges: Sequence[LogRange], has_other_logs: bool) -> dict[LogId, SavedLog]:
         """Leave out the logs of a cell whose controller does not answer. Raise TransportError if none answers."""
         ranges_by_cell: defaultdict[CellId, list[LogRange]] = defaultdict(list)
         for log_range in ranges:
@@ -143,13 +145,16 @@ class FollowerSource(DataSource):
         logs: dict[LogId, SavedLog] = {}
         errors: list[TransportError] = []
 
-        async def open_cell_logs(cell_ranges: list[LogRange]) -> None:
+        async def open_cell_logs(cell: CellId, cell_ranges: list[LogRange]) -> None:
             try:
-                logs.update(await DataSource.open_logs(self, cell_ranges))
+                if has_other_logs or len(ranges_by_cell) > 1:
+                    logs.update(await self._slow_queries.open_logs(cell, cell_ranges))
+                else:
+                    logs.update(await DataSource.open_logs(self, cell_ranges))
             except TransportError as error:
                 errors.append(error)
 
-        await asyncio.gather(*map(open_cell_logs, ranges_by_cell.values()))
+        await asyncio.gather(*map(open_cell_logs, ranges_by_cell, ranges_by_cell.values()))
         if errors and not logs:
             raise errors[0]
         return logs
