@@ -16,3 +16,7 @@ loss would then be wrong.
 `tests/simulation/test_control_plane_history.py`.
 
 **Cost:** A second critical alarm in a partition that leaves the controller with a writer and enough storage.
+
+**Why `unknown` stays:** The same eight servers were then only partitioned from the others, on a real cluster. After 25 s they were `unknown`, with the alarms
+`controller_isolated` and `slots_no_capacity`, and after the partition no tick was lost. Any rule that calls them `down`, or raises `data_lost`, in
+the power loss would do so here too.
