@@ -1,4 +1,4 @@
-"""Clusters with several cells."""
+"""Clusters with several cells. In the `two-cells` profile, each module is one."""
 
 import os
 from dataclasses import replace
@@ -10,9 +10,8 @@ SMALL_CELLS_DIRECTORY = Path(__file__).parent / "small_cells"
 
 
 def build_two_cell_config(overrides=None, **profile_fields):
-    """Return `small` with a power row per rack. After `limit_cell_size` with 12 slots, each module is a cell."""
-    profile = replace(get_profile("small"), racks_per_row=1, slot_capacity=4, **profile_fields)
-    return build_profile(profile, {"dump.duration_s": 6, "processes": [], **(overrides or {})})
+    profile = replace(get_profile("two-cells"), **profile_fields)
+    return build_profile(profile, {"dump.duration_s": 6, **(overrides or {})})
 
 
 def list_cell_slots(cluster, cell):

@@ -25,8 +25,9 @@ def test_row_with_all_active_controllers_is_lost_in_a_dump(start_cluster):
 
 
 def check_row_loss_in_dump(cluster):
+    initial_slots = start_capturing(cluster)
     target = f"row/{colocate_active_controllers(cluster).row}"
-    initial_slots, servers = start_capturing(cluster), select_servers(cluster.spec, target)
+    servers = select_servers(cluster.spec, target)
     orphans, controllers = list_owned_slots(initial_slots, servers), wait_for_active_controllers(cluster)
     assert {cluster.spec.cells_by_slot[slot] for slot in orphans} == {0, 1}
     assert all(node.server.name in servers for node in controllers)
