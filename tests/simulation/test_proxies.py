@@ -11,7 +11,7 @@ from msgspec import structs
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from tests.simulation import faults
-from tests.simulation.scenario import run_script
+from tests.simulation.scenario import run_script, wait_until
 from tests.simulation.shared_dump import record_dump
 from tests.simulation.test_cell_growth import apply_spec
 from tests.simulation.test_loss_reasons import cut_owner_from_frontend_and_kill_standby
@@ -20,6 +20,8 @@ from tests.simulation.virtual_cluster import FRONTEND
 
 # A tenth of what the busiest slot needs of its writer's link.
 SLOW_BYTES_PER_S = 1e6
+# After several faults, a proxy may be full or cut off too. Only the ring then bounds the unsaved age.
+RING_DEPTH_S = 10
 LOAD = replace(SMALL, offered_bytes_per_s=30e6, duration_s=20)
 
 
@@ -75,4 +77,21 @@ def test_server_that_was_added_after_the_writers_started_is_a_proxy():
         for _ in zip(cut, faults.pause_control_plane(cluster), strict=True):
             await asyncio.sleep(cluster.spec.ring_depth_s + 5)
 
-    run_script(play_script)
+    run_script(play_script, max_age_s=RING_DEPTH_S)
+
+
+def test_owner_that_has_used_proxies_reads_as_soon_as_it_reaches_its_frontend_again():
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        owner = cluster.read_slot_record(1).owner.node
+        capture = cluster.daemons[owner].slots.captures[1]
+        for _ in faults.pause_control_plane(cluster):
+            for _ in faults.cut_power(cluster, [cluster.read_slot_record(1).find_writer(WriterRole.STANDBY).node]):
+                for _ in faults.cut_links(cluster, [faults.get_host(cluster, owner)], [FRONTEND.host]):
+                    await wait_until(lambda: capture.read_resume_time > cluster.loop.time())
+                await wait_until(lambda: not capture.is_blocked)
+                return_time = cluster.loop.time()
+                await asyncio.sleep(0.25)
+                assert capture.read_time > return_time
+
+    run_script(play_script, max_age_s=RING_DEPTH_S)

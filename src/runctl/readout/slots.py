@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from operator import attrgetter
@@ -164,7 +165,10 @@ class CaptureSet:
             else:
                 state = CaptureState.CAPTURING if capture.min_priority is Priority.RUN else CaptureState.STORAGE_FULL
             if state is not capture.state:
-                capture.state = state
+                was_blocked, capture.state = capture.is_blocked, state
+                # Its standby stops once it reports that it is saving, so it must not leave its reads to proxies.
+                if was_blocked and not capture.is_blocked:
+                    capture.read_resume_time = -math.inf
                 # Between runs, a standby would otherwise go on for up to two seconds without testing the front-end.
                 self.peers.request_report()
                 self.changed.notify()
