@@ -16,7 +16,7 @@ server would stop all capture after a blackout. Both cases stay in the guarantee
 
 **Test.** `test_stop_survives_a_blackout_that_rolls_back_every_disk_that_had_synced_it` in `tests/simulation/test_rollback_limits.py`. It read
 etcd before any run controller had been elected, when the API still answers 503, and now waits for one. The last test of
-`tests/cluster/store/test_older_store.py` has the same faults on real processes.
+`tests/cluster/store/test_older_store.py` has the same faults on real processes. It also passed once without the fix, because some agent's delayed write can precede the blackout.
 
 **Cost.** One new daemon request, and up to three file syncs for each schedule version, in parallel with the controller's own. The latency was not measured.
 

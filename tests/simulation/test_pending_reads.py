@@ -12,7 +12,9 @@ from runctl.log.writer import LogWriter
 from runctl.model.blocks import LogRange
 from runctl.model.ticks import count_ticks, subtract_ranges
 from runctl.runs.tables import DUMPS
+from tests.simulation.commands import OPERATOR_HOST
 from tests.simulation.scenario import run_script, settle_runs
+from tests.simulation.store import RemoteStore
 from tests.simulation.virtual_cluster import GRID_TICKS
 from tests.support.archive import assert_tiling, read_records
 
@@ -30,6 +32,7 @@ def build_api_context(cluster, operator):
     context = SimpleNamespace(
         spec=cluster.spec, controller=operator.controller, peers=operator.peers, read_record=read_record
     )
+    context.store = RemoteStore(cluster.store, cluster.fabric, OPERATOR_HOST)
     context.get_service = lambda service_type: service_type(context)
     return context
 
