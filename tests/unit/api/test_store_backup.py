@@ -169,6 +169,14 @@ def test_restore_does_not_replace_a_configuration_that_only_the_daemons_remember
     assert not api.store.entries
 
 
+def test_older_store_gives_no_backup_before_its_recovery(api, backup_path):
+    api.marks = HighWaterMarks(spec_generation=1)
+    erase_store(api)
+    with pytest.raises(UnavailableError, match="older than the cluster"):
+        api.create_client(failover_timeout_s=0).back_up_store(backup_path)
+    assert not backup_path.exists()
+
+
 def test_older_store_takes_no_command_before_its_recovery(api):
     text = api.client.get_config().text
     api.marks = HighWaterMarks(spec_generation=1)

@@ -88,7 +88,9 @@ async def get_backup(context: Context, _: ConfirmedExpert) -> Response:
     """Return a backup file with every key at one revision."""
     prefix_end = compute_prefix_end(ROOT_PREFIX)
     tick = floor_to_grid(context.clock.get_present_tick() or 0, context.spec.grid_ticks)
-    entries, revision = await context.store.get_range(ROOT_PREFIX, prefix_end, timeout_s=LIST_TIMEOUT_S)
+    entries, revision = await context.get_service(StoreGuard).read_verified(
+        lambda: context.store.get_range(ROOT_PREFIX, prefix_end, timeout_s=LIST_TIMEOUT_S)
+    )
     values = {key: value.decode() for key, value, _ in entries if value is not None}
     backup = Backup(cluster=context.spec.name, revision=revision, tick=tick, values=values)
     return Response(await asyncio.to_thread(encode_backup, backup), media_type="application/gzip")
