@@ -111,8 +111,9 @@ async def _read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) 
     rebuild, archive_rebuild = (await context.store.get_keys([REBUILD.prefix, ARCHIVE_REBUILD.prefix])).entries
     rebuild_tick = MAX_TICK if rebuild.value is None else REBUILD.decode(rebuild.value)
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
-    progress = await _fetch_progress(context, undecided) if undecided else []
+    # The present comes first. Otherwise the ticks that one cell saves during the wait for another would be `pending`.
     present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
+    progress = await _fetch_progress(context, undecided) if undecided else []
     loss_cache = context.get_service(LossCache)
     _, (archive_entries, _) = await asyncio.gather(
         loss_cache.refresh_losses(),

@@ -1,5 +1,6 @@
 """An API server of a cluster with two cells, of which only the first has a controller."""
 
+import asyncio
 import contextlib
 
 import pytest
@@ -14,7 +15,7 @@ from runctl.model.capacity import DrillReport
 from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Stream
 from runctl.model.leases import LogState, SlotRecord
-from runctl.model.ticks import MAX_TICK
+from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.protocol.queries import GetLogLayouts, GetSlots, LogLayout, LogLayoutList, SlotStatusList
 from runctl.protocol.runs import GetLogProgress, LogProgress, LogProgressList
 from runctl.protocol.storage import LogData, ReadLog
@@ -54,6 +55,20 @@ def test_only_the_ticks_of_the_unavailable_cell_are_unknown(api):
     api.router.add(GetLogProgress, lambda *_: LogProgressList(None, logs))
     gaps = api.client.list_gaps(dump_number=api.client.send_alert().number)
     assert {gap.slot: gap.reason for gap in gaps} == dict.fromkeys(list_cell_slots(api, 1), "unknown")
+
+
+def test_wait_for_the_unavailable_cell_makes_no_saved_tick_pending(api):
+    async def answer_with_delay(*_):
+        """The cell has saved every tick up to the request, and the API server uses its reply only later."""
+        saved_tick = to_ticks(1.8e9 + asyncio.get_running_loop().time())
+        await asyncio.sleep(0.3)
+        return LogProgressList(
+            None, [LogProgress(slot, Stream.RAW, saved_tick, []) for slot in list_cell_slots(api, 0)]
+        )
+
+    api.router.add(GetLogProgress, answer_with_delay)
+    gaps = api.client.list_gaps(dump_number=api.client.send_alert().number)
+    assert {gap.reason for gap in gaps} == {"unknown"}
 
 
 def test_follower_of_both_cells_gets_the_data_that_the_available_controller_locates(api):
