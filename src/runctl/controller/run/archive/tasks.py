@@ -11,6 +11,7 @@ from collections.abc import Hashable
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.model.archive import ArchiveFile
 from runctl.model.slot_ranges import expand_slots
+from runctl.model.ticks import TICKS_PER_SECOND
 from runctl.protocol.archive import CopyState, CopyTask, PlannedFile, WriteTask
 
 _RETRY_DELAY_S = 3.0
@@ -70,9 +71,11 @@ class TaskAssigner:
         stream, _, run_numbers, dump_numbers = planned.key
         labels = [*(f"dump{number:06d}" for number in dump_numbers), *(f"run{number:06d}" for number in run_numbers)]
         label = labels[0] if labels else "unrequested"
+        # The term makes the name unique within an installation. A new installation repeats terms and run numbers
+        # beside the old archive, but its data is later.
+        end_s = max(file_range.end_tick for file_range in planned.ranges) // TICKS_PER_SECOND
         task = WriteTask(
-            # The term makes the name unique even after etcd is restored from a backup.
-            name=f"{label}_{stream}_{self._term:04d}-{next(self._sequence_numbers):06d}.hdf5",
+            name=f"{label}_{stream}_{self._term:04d}-{next(self._sequence_numbers):06d}_{end_s}.hdf5",
             stream=stream,
             ranges=planned.ranges,
             run_numbers=run_numbers,
