@@ -71,8 +71,8 @@ class CaptureSnapshot:
                         yield LogGap(slot, stream, gap)
             return
         for slot, stream, coverage in iterate_logs(record):
-            # No progress is listed for a removed slot, all of whose requested ticks are saved.
-            log = self._progress.get((slot, stream)) or LogProgress(slot, stream, MAX_TICK, [])
+            # No progress is listed for a removed slot, all of whose requested ticks are saved unless it is rebuilt.
+            log = self._progress.get((slot, stream)) or LogProgress(slot, stream, self._rebuild_tick, [])
             log_losses = losses.get((slot, stream), ())
             for gap in compute_gaps(coverage, log_losses, log.skipped, log.saved_tick, self.present_tick):
                 is_unknown = gap.reason is GapReason.PENDING and not log.is_current

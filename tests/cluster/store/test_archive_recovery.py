@@ -143,16 +143,46 @@ def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(c
     assert verification.ok and verification.fragment_count
 
 
+def remove_last_module(cluster):
+    config = copy.deepcopy(cluster.read_config())
+    name = config["modules"].pop()["name"]
+    for partition in config["partitions"]:
+        partition["modules"].remove(name)
+    repeat_until_accepted(lambda: cluster.client.apply_config(json.dumps(config)))
+
+
+@pytest.mark.parametrize("is_run_open", [False, True])
+def test_recovery_lists_the_destroyed_ticks_of_a_removed_module_as_lost(start_cluster, is_run_open):
+    cluster = start_cluster(overrides={"processes": []})
+    client = cluster.client
+    removed_slots = {slot.slot for slot in cluster.spec.slots if slot.module == "m2"}
+    cluster.inject_fault("power-loss", "site/surface")
+    if is_run_open:
+        client.start_run()
+        wait_for_capture(cluster)
+        run_cli(cluster, "exclude", "--module", "m2", "--reason", "removal")
+    else:
+        take_run(cluster)
+    remove_last_module(cluster)
+    epochs = read_epochs(cluster)
+
+    cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.STORAGE))
+    cluster.restore("site/surface")
+    wait_for_new_epochs(cluster, epochs)
+    if is_run_open:
+        repeat_until_accepted(client.stop_run)
+    wait_until(lambda: removed_slots <= {gap.slot for gap in client.list_gaps(run_number=1) if gap.reason.is_loss}, 40)
+    wait_until(lambda: not client.get_run(1).pending_ticks, 40)
+    verification = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=1, module="m2")))
+    assert verification.lost_ticks and (verification.fragment_count, verification.violations) == (0, [])
+
+
 def test_recovery_restores_the_logs_of_a_removed_module_whose_disks_are_gone(start_cluster):
     cluster = start_cluster(overrides={"processes": []})
     client, config = cluster.client, cluster.read_config()
     wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
     expected, epochs = client.verify_data(DataSelection(run=1)), read_epochs(cluster)
-    reduced_config = copy.deepcopy(config)
-    name = reduced_config["modules"].pop()["name"]
-    for partition in reduced_config["partitions"]:
-        partition["modules"].remove(name)
-    repeat_until_accepted(lambda: client.apply_config(json.dumps(reduced_config)))
+    remove_last_module(cluster)
     cluster.wait_until_healthy()
 
     cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.STORAGE))

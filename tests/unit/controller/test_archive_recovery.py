@@ -66,6 +66,18 @@ async def test_file_that_returns_removes_its_ticks_from_a_loss_without_a_file():
 
 
 @run_in_loop
+async def test_recovery_ends_with_no_pending_tick_if_every_archiver_has_answered():
+    surface = Surface()
+    recovery = await start_recovery(surface)
+    for view in surface.views:
+        view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
+    await recovery._releases.read_logs()
+    await recovery._examine_trimmed_ticks(ArchiveRebuild())
+    assert surface.store.mirror.get_view(ARCHIVE_REBUILD).get() is None
+    assert surface.list_loss_reasons() == [GapReason.STORAGE_LOST]
+
+
+@run_in_loop
 async def test_catalogue_is_incomplete_while_one_archiver_is_silent():
     surface = Surface()
     recovery = await start_recovery(surface)

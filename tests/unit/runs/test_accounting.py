@@ -47,6 +47,12 @@ def test_progress_that_is_not_current_is_unknown_and_counts_neither_as_saved_nor
     assert (info.lost_ticks, info.pending_ticks) == (0, None)
 
 
+def test_ticks_of_a_removed_slot_are_pending_while_the_logs_are_rebuilt(scenario):
+    scenario.start_run(100)
+    snapshot = CaptureSnapshot([], [], to_ticks(110), rebuild_tick=to_ticks(104))
+    assert describe_gaps(list_record_gaps(scenario.get_run(1), snapshot))[0] == (0, "reduced", 104, 110, "pending")
+
+
 def test_pause_after_the_read_of_a_record_is_no_loss(scenario):
     scenario.start_run(100)
     stale_run = scenario.get_run(1)

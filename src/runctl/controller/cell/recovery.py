@@ -11,10 +11,12 @@ import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from runctl.controller.cell.slots.log_facts import is_rebuilding
+from runctl.controller.cell.slots.requests import RequestIndex
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.witness import CellWitness
 from runctl.controller.servers.membership import Member, Membership
@@ -32,7 +34,7 @@ from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
 from runctl.model.gaps import Gap
 from runctl.model.health import Condition, Health, format_names
-from runctl.model.identifiers import CellId, Epoch, NodeKind, SlotId, Stream
+from runctl.model.identifiers import Address, CellId, Epoch, NodeKind, SlotId, Stream
 from runctl.model.leases import LogState, build_recovered_record
 from runctl.model.run_state_cache import MAX_RECORD_COUNT, RecordT
 from runctl.model.schedule import Exclusion, Schedule
@@ -43,6 +45,7 @@ from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.maintenance import CheckDeclareLost, LossEstimate
 from runctl.protocol.storage import GetInventory, Inventory
 from runctl.runs.coverage import derive_schedule, get_group_slots, list_record_modules
+from runctl.runs.restoration import settle_record
 from runctl.runs.tables import DUMPS, RUNS
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
@@ -54,6 +57,8 @@ SKIPPED_VERSION_COUNT = 2**20
 QUERY_TIMEOUT_S = 1.0
 # How long the recovery waits for the epochs of storage nodes that it could do without.
 ABSENT_STORAGE_TIMEOUT_S = 3.0
+# Runs and dumps do not record the addresses of their slots.
+NO_FRONTEND = Address("", 0)
 
 
 async def call_members(members: Iterable[Member], request: Request[ReplyT]) -> dict[str, ReplyT]:
@@ -107,16 +112,37 @@ class CellRecovery:
         self._is_in_progress = False
         self._detector.has_seen_active_controller = True
 
-    async def fetch_history_schedule(self) -> Schedule:
+    async def fetch_history(self) -> list[RequestIndex]:
         """Return what the recent runs and dumps requested, so that a rebuilt log lists their holes as losses."""
-        while any(map(is_rebuilding, self._table.records.values())):
+        if not any(map(is_rebuilding, self._table.records.values())):
+            return []
+        runs, dumps = await self._read_recent_captures()
+        spec = self._membership.spec
+        history = [RequestIndex(build_history_schedule(runs, dumps, spec), spec)]
+        if removed_slots := self._list_removed_slots([*runs, *dumps]):
+            # The schedule requests nothing from a removed slot, so its history includes the runs that are still open.
+            runs = [settle_record(run, self._store.control.last_tick) for run in runs]
+            removed_spec = replace(spec, slots=removed_slots)
+            history.append(RequestIndex(build_history_schedule(runs, dumps, removed_spec), removed_spec))
+        return history
+
+    def _list_removed_slots(self, records: Iterable[CaptureRecord]) -> tuple[SlotSpec, ...]:
+        """Return the slots of `records` that have left the configuration, if this cell keeps their logs."""
+        spec = self._membership.cluster_spec
+        ordered = sorted(records, key=attrgetter("start_tick"), reverse=True)
+        slots: dict[SlotId, SlotSpec] = {}
+        for group in dict.fromkeys(group for record in ordered for group in record.slot_groups):
+            for slot in get_group_slots(group).difference(spec.slots_by_id, slots):
+                if spec.find_slot_cell(slot) == self._cell:
+                    slots[slot] = SlotSpec(slot=slot, module=group.module, frontend=NO_FRONTEND, streams=group.streams)
+        return tuple(slots[slot] for slot in sorted(slots))
+
+    async def _read_recent_captures(self) -> tuple[list[RunRecord], list[DumpRecord]]:
+        while True:
             try:
-                runs, dumps = await self._read_recent_records(RUNS), await self._read_recent_records(DUMPS)
+                return await self._read_recent_records(RUNS), await self._read_recent_records(DUMPS)
             except StoreUnavailableError:
                 await asyncio.sleep(STORE_RETRY_INTERVAL_S)
-                continue
-            return build_history_schedule(runs, dumps, self._membership.spec)
-        return Schedule()
 
     async def _read_recent_records(self, table: Table[RecordT]) -> list[RecordT]:
         entries, _ = await self._store.etcd.get_range(
@@ -145,7 +171,9 @@ class CellRecovery:
 
     async def _recover_slots(self) -> None:
         deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
-        while not await self._retire_leases(deadline):
+        runs, dumps = await self._read_recent_captures()
+        removed_slots = [slot.slot for slot in self._list_removed_slots([*runs, *dumps])]
+        while not await self._retire_leases(deadline, removed_slots):
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
         await self._restore_losses()
         message = "raised all numbers and epochs; the logs are rebuilt from storage"
@@ -196,7 +224,7 @@ class CellRecovery:
         absent_racks = {member.node.server.rack for member in self._list_absent_members(nodes)}
         return bool(nodes) and len(absent_racks) < self._membership.spec.replica_count
 
-    async def _retire_leases(self, deadline: float) -> bool:
+    async def _retire_leases(self, deadline: float, removed_slots: list[SlotId]) -> bool:
         """Writers save under their old leases until this has succeeded and the reconcilers start."""
         spec, slots, seen = self._membership.spec, self._table, self._detector.state
         if asyncio.get_running_loop().time() < deadline and self._list_absent_members(self._list_serving_nodes()):
@@ -206,6 +234,8 @@ class CellRecovery:
         epochs |= {slot: record.last_epoch for slot, record in slots.records.items()}
         for inventory in inventories.values():
             epochs |= {slot: max(epoch, epochs.get(slot, epoch)) for slot, epoch in self._list_own_epochs(inventory)}
+        # The disks of a removed slot may be gone, so only the other slots' epochs indicate how many it has used.
+        epochs = dict.fromkeys(removed_slots, max(epochs.values(), default=Epoch(0))) | epochs
         if not self._intersects_every_copyset(inventories) or any(map(slots.is_busy, epochs)):
             return False
         version_deficit = seen.marks.slot_version - sum(record.version for record in slots.records.values())

@@ -111,7 +111,7 @@ class CellTerm(ActiveTerm):
     async def _prepare_reconcilers(self, group: asyncio.TaskGroup, activate: Callable[[], None]) -> list[Reconciler]:
         group.create_task(self.work.run()).add_done_callback(self._progress.refuse_queued_reports)
         await self._recovery.recover_if_rolled_back(activate)
-        history = await self._recovery.fetch_history_schedule()
+        history = await self._recovery.fetch_history()
         self.publisher.follow_schedule()
         self._condition_sources += [self._settlement.list_conditions, self._schedule_lag.list_conditions]
         self._add_maintenance_handlers()
@@ -142,7 +142,7 @@ class CellTerm(ActiveTerm):
         )
         self.router.add(MeasureFollowerLags, FollowerBacklogs(membership, slots, progress).measure_lags)
 
-    def _create_slot_reconcilers(self, history_schedule: Schedule, archive: ArchivePlanner) -> list[Reconciler]:
+    def _create_slot_reconcilers(self, history: list[RequestIndex], archive: ArchivePlanner) -> list[Reconciler]:
         table, progress, requests, membership = self.slots, self._progress, self._requests, self.membership
         clock, specs = self._clock, self.store.mirror.get_view(SPEC)
         assignments = AssignmentPublisher(table, progress, membership, self.work, lambda: self.store.directives)
@@ -158,7 +158,6 @@ class CellTerm(ActiveTerm):
             self.store.build_event_put,
             can_commit=lambda: self.store.is_reachable and specs.get() is not None,
         )
-        history = RequestIndex(history_schedule, self.membership.spec)
         logs = LogReconciler(
             table,
             progress,

@@ -1,6 +1,6 @@
 """Gathers the inputs of `log.commit` from etcd's mirror, the writers' reports, the schedule and the clock."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from runctl.controller.cell.slots.progress import ProgressTable
@@ -47,14 +47,14 @@ class FactCollector:
         table: SlotTable,
         progress: ProgressTable,
         requests: RequestIndex,
-        history: RequestIndex,
+        history: Sequence[RequestIndex],
         membership: Membership,
         get_past_tick: Callable[[], Tick | None],
         list_archived_ranges: ArchivedRangeLookup,
     ) -> None:
         """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted.
 
-        `history` has the requests of settled runs and dumps, which a log that is rebuilt must honour too.
+        `history` has the past requests of runs and dumps, which a log that is rebuilt must honour too.
         """
         self._table = table
         self._progress = progress
@@ -97,17 +97,18 @@ class FactCollector:
         # A report can be much older than `max_age_s`: it may have waited in a socket, and the observer's clock stands
         # still while this process is paused. Its writer may since have read any tick that the ring held then.
         reported_ring_tick = report_tick - to_ticks(spec.ring_depth_s + timing.progress_interval_s)
-        slot_spec = spec.slots_by_id.get(slot)
-        indexes = [self._requests, self._history] if is_rebuilding(record) else [self._requests]
-        requests = [index.get_request(slot_spec, stream) for index in indexes] if slot_spec else []
-        history = [ticks for request in requests[1:] for ticks in request.ranges]
+        current_request = self._requests.find_request(slot, stream)
+        indexes = self._history if is_rebuilding(record) else ()
+        past_requests = [request for index in indexes if (request := index.find_request(slot, stream))]
+        requests = [current_request, *past_requests] if current_request else past_requests
+        history = [ticks for request in past_requests for ticks in request.ranges]
         return LogFacts(
             trimmed_tick=self._table.get_trimmed_tick(slot, stream),
             committed_extents=self._table.extents.list_values(slot, stream),
             committed_losses=self._table.losses.list_losses(slot, stream),
             reported_extents=progress.extents[slot, stream],
             reported_losses=progress.losses[slot, stream],
-            unsavable=self._list_unsavable_ranges(record, requests[0]) if requests else [],
+            unsavable=self._list_unsavable_ranges(record, current_request) if current_request else [],
             requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
             timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
             # The margin is for a read that was in flight at the report.

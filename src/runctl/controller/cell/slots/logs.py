@@ -16,7 +16,7 @@ import asyncio
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -61,7 +61,7 @@ class LogReconciler:
         table: SlotTable,
         progress: ProgressTable,
         requests: RequestIndex,
-        history: RequestIndex,
+        history: Sequence[RequestIndex],
         membership: Membership,
         get_directives: Callable[[], Directives],
         get_past_tick: Callable[[], Tick | None],

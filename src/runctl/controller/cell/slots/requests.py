@@ -41,6 +41,11 @@ class RequestIndex:
             self._requests[key] = LogRequest(schedule, slot, stream, to_ticks(spec.ring_depth_s), spec.grid_ticks)
         return self._requests.setdefault((slot.slot, stream), self._requests[key])
 
-    def list_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+    def find_request(self, slot: SlotId, stream: Stream) -> LogRequest | None:
+        """Return None if the spec of this index lacks `slot`."""
         spec = self._spec.slots_by_id.get(slot)
-        return self.get_request(spec, stream).ranges if spec else []
+        return self.get_request(spec, stream) if spec else None
+
+    def list_ranges(self, slot: SlotId, stream: Stream) -> list[TickRange]:
+        request = self.find_request(slot, stream)
+        return request.ranges if request else []

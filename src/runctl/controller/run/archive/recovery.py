@@ -81,7 +81,7 @@ class ArchiveRecovery:
         """Reconcile the files with their copies, releases and losses. Call it with the catalogue's lock."""
         member_count = len(self._pool.list_members())
         current = [view for view in self._pool.views.values() if view.is_current]
-        read_count = sum(map(self._releases.has_read_log, current))
+        read_count = self._count_read_logs()
         files = [file for name in sorted(self._catalogue.unsettled_names) if (file := self._catalogue.files.get(name))]
         self._releases.add_files(file for file in files if file.state is FileState.RELEASED)
         if self._needs_releases():
@@ -107,6 +107,9 @@ class ArchiveRecovery:
                 with contextlib.suppress(StoreUnavailableError, TransportError):
                     await self._examine_trimmed_ticks(rebuild)
             await asyncio.sleep(SCAN_INTERVAL_S)
+
+    def _count_read_logs(self) -> int:
+        return sum(view.is_current and self._releases.has_read_log(view) for view in self._pool.views.values())
 
     def _needs_releases(self) -> bool:
         """An archiver that returns can show that a lost file, or ticks without a file, were released."""
@@ -180,6 +183,8 @@ class ArchiveRecovery:
         if has_all_trims:
             async with self._catalogue.lock:
                 await self._catalogue_untrimmed_releases()
+                # After the recovery, `verify` would report the ticks of a `pending` loss as unreadable.
+                await self._update_unlisted_losses(self._count_read_logs() >= len(self._pool.list_members()))
             await self._store.commit(Transaction({key: revision}, deletes=[key]))
         elif unexamined:
             value = ARCHIVE_REBUILD.encode(build_archive_rebuild(trimmed_ticks))
