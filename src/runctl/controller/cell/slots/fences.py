@@ -62,7 +62,7 @@ class FenceSender:
     def get_answers(self, slot: SlotId) -> dict[str, FenceAnswer]:
         return self._fences[slot].answers if slot in self._fences else {}
 
-    def is_awaiting_answer(self, slot: SlotId, timeout_s: float = math.inf) -> bool:
+    def is_awaiting_answer(self, slot: SlotId, timeout_s: float) -> bool:
         """Return whether a working node is about to give its first answer for `slot`, and is within `timeout_s`."""
         fence = self._fences.get(slot)
         return fence is not None and any(
@@ -150,6 +150,10 @@ class FenceSender:
             self._on_answer(
                 slot for slot in slots if alive_nodes.isdisjoint(self._fences[slot].list_unanswered_nodes())
             )
-        del self._send_times[node]
+        send_time = self._send_times.pop(node)
+        if self._clock.time - send_time > self._membership.timing.eviction_timeout_s:
+            # The slots that have waited behind this request stay overdue, so health does not recover in between.
+            for fence in filter(None, map(self._fences.get, self._unsent_slots[node])):
+                fence.request_times.setdefault(node, send_time)
         if self._unsent_slots[node]:
             self._work.add_item(self.send_fences, node, WorkPriority.FENCES)

@@ -267,8 +267,9 @@ class LogReconciler:
     def _start_fence_or_copies(self, decision: SlotDecision) -> None:
         slot = decision.record.slot
         if decision.copies:
-            # A later answer may show that the data has enough copies.
-            if slot not in self._copying_slots and not self._fences.is_awaiting_answer(slot):
+            # A later answer may show that the data has enough copies, but a hung disk must not delay the copy.
+            timeout_s = self._membership.timing.eviction_timeout_s
+            if slot not in self._copying_slots and not self._fences.is_awaiting_answer(slot, timeout_s):
                 self._copying_slots.add(slot)
                 self._work.start_task(self._copy_extents(slot, decision.copies))
         elif decision.fence:
