@@ -11,4 +11,6 @@ cell's controller, which is busy just then, in a loop that all followers of an A
 
 **Test:** `test_slow_copies_of_one_slot_delay_no_saved_data_of_another` and `test_slow_controller_delays_no_saved_data_that_the_writers_locate` in `tests/simulation/test_follower_faults.py`.
 
+The tester's script then had one stall, of 3.7 s, in one trial of `two-cells` on six cores.
+
 **Cost:** An API server holds up to 256 such results, for up to 60 s.
