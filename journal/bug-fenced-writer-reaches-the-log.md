@@ -14,7 +14,12 @@ A node therefore remembers what it has admitted from each epoch, and its answer 
 A restart erases that list, and the first fix then ignored nothing on the node. But a tick that a listed lease saved is on the rest of its copyset too, and the lease is not fenced
 before those nodes have answered. So a restarted node's ticks are now kept only if a whole copyset of that lease has restarted, has damage or is declared lost.
 
-**Still open.** In that case, as after a blackout, the answers are the same for a stale append and for an acknowledged tick whose other copy was wiped, which F1 must keep. So the ticks are adopted. Their bytes are
+In that case, as after a blackout, the answers are the same for a stale append and for an acknowledged tick whose other copy was wiped, which F1 must keep. The schedule then
+decides: a dropped epoch's tick is kept if a window requests it, and is otherwise ignored. A listed lease saves an unrequested tick only before a stop reaches it, and such a tick
+is still found under that lease's epoch unless its other copies are gone too.
+
+**Still open.** After such a restart, a dropped epoch's ticks are still adopted inside a window, and anywhere in the stream that dumps use: an alert reaches the writers without etcd and can be recorded
+after any delay, so nothing proves that a tick of that stream was not requested. A pause is therefore affected only in a raw run, or for a slot with one stream. The bytes are
 correct. Two ways to tell the cases apart on disk were examined and not built. Storing a duplicate again under its new epoch fails, because a stale append can then replace the valid one. Records of admissions need a new
 log format and a sync for each duplicate, and boots of earlier releases have none.
 

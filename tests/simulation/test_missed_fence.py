@@ -23,14 +23,21 @@ COPYSET_RESTART_BUG = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
     reason="if a storage node that missed a fence restarts together with a whole copyset, "
-    "a retired writer's data can enter the log",
+    "a retired writer's data can enter the log of a dump's stream",
 )
 
 
-@pytest.mark.parametrize("restart_count", [0, 1, pytest.param(2, marks=COPYSET_RESTART_BUG)])
-def test_append_of_a_dropped_epoch_between_runs_is_not_committed(restart_count):
+@pytest.mark.parametrize(
+    ("stream", "restart_count"),
+    [
+        *[(Stream.REDUCED, restart_count) for restart_count in (0, 1, 2, 4)],
+        (Stream.RAW, 1),
+        pytest.param(Stream.RAW, 2, marks=COPYSET_RESTART_BUG),
+    ],
+)
+def test_append_of_a_dropped_epoch_between_runs_is_not_committed(stream, restart_count):
     async def play_script(cluster, operator):
-        lease, log = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), (1, Stream.REDUCED)
+        lease, log = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), (1, stream)
         replica = lease.nodeset[0]
         with cut_nodes(cluster, [replica.node], cluster.list_names(NodeKind.CONTROLLER)):
             await asyncio.sleep(1)
@@ -46,10 +53,11 @@ def test_append_of_a_dropped_epoch_between_runs_is_not_committed(restart_count):
             assert reply.results == [AppendResult.SYNCED]
         await asyncio.sleep(5)
         restart_nodes(cluster, [other.node for other in lease.nodeset[:restart_count]])
-        await operator.start_run()
-        await asyncio.sleep(1)
+        await operator.start_run(is_raw=stream is Stream.RAW)
+        # The final tick of a dump's stream passes only the unrequested ticks that no alert can reach any more.
+        await asyncio.sleep(2 * cluster.spec.ring_depth_s if stream is Stream.RAW else 1)
         await operator.controller.call(MoveSlots([1], None, "operator"))
-        await wait_until(lambda: cluster.read_slot_record(1).logs[Stream.REDUCED].final_tick > tick)
+        await wait_until(lambda: cluster.read_slot_record(1).logs[stream].final_tick > tick)
         pages = [page for key, page in cluster.read_table(EXTENTS).items() if key.startswith(EXTENTS.build_key(*log))]
         assert not clip_extents([extent for page in pages for extent in page], tick, tick + GRID_TICKS)
 

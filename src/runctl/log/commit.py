@@ -59,6 +59,9 @@ class LogFacts(Struct, kw_only=True):
     # What the slot's present state explains. Except for an outage, it applies after the last reported loss.
     unsavable: list[Gap] = []
     requested: list[TickRange] = []
+    # Whether `requested` has every undecided tick that a writer can have been asked to save. That is never known of a
+    # dump's stream, because an alert reaches the writers without etcd.
+    has_all_requests: bool = False
     # The ticks whose loss cannot be attributed to a late alert.
     timely: list[TickRange] = []
     # Earlier ticks had left the ring when the writers last reported.
@@ -110,8 +113,10 @@ def decide_slot(
             # The last loss is where `unsavable` begins to apply.
             reported_losses=examined.clip_intervals(all_facts.reported_losses) + all_facts.reported_losses[-1:],
         )
+        needs_unrequested = answers and facts.has_all_requests
+        unrequested = subtract_ranges([(MIN_TICK, MAX_TICK)], facts.requested) if needs_unrequested else []
         adoptable = [
-            omit_dropped_epochs(answer, stream, record, answers, lost_nodes)
+            omit_dropped_epochs(answer, stream, record, answers, lost_nodes, unrequested)
             for answer in _clip_answers(answers.values(), stream, examined)
         ]
         holes = _add_extents(decision, stream, facts, adoptable, examined, replica_count)

@@ -5,7 +5,7 @@ the answers hold every saved tick, and no more can be saved. A restarted node ma
 without such a node proves the same only when all its nodes have answered (F3).
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from itertools import pairwise
 from operator import attrgetter
 
@@ -84,6 +84,7 @@ def omit_dropped_epochs(
     record: SlotRecord,
     answers: Mapping[str, FenceAnswer],
     lost_nodes: Collection[str],
+    unrequested: Sequence[TickRange] = (),
 ) -> FenceAnswer:
     """Return `answer` without the ticks that only epochs whose leases have been dropped have appended.
 
@@ -92,6 +93,7 @@ def omit_dropped_epochs(
     A node that has restarted no longer knows whether it acknowledged such a tick to a listed lease as well. But if that
     lease saved the tick, the rest of its copyset has it too, and the lease is not fenced before they answer (F3). So
     the tick is kept only if `answers` and `lost_nodes` show a whole copyset of which no node can prove its absence.
+    Even then it is omitted if it is in `unrequested`, which has ticks that no lease can have been asked to save.
     """
     inventory, listed_epochs = answer.inventories[stream], {lease.epoch for lease in record.leases}
 
@@ -103,23 +105,29 @@ def omit_dropped_epochs(
         return replica.node in lost_nodes if other is None else other.replica != replica or other.has_damage
 
     def may_have_saved_any_tick(lease: Lease) -> bool:
-        if lease.writer is None:
-            return True
         replicas = [replica for replica in lease.nodeset if replica.node == answer.replica.node]
         has_restarted = any(replica.boot_id != answer.replica.boot_id for replica in replicas)
         return has_restarted and count_racks(filter(may_have_lost_ticks, lease.nodeset)) >= lease.replica_count
 
     dropped = [held for held in inventory.held if is_dropped(held.epoch)]
-    if not dropped or any(map(may_have_saved_any_tick, record.leases)):
+    if not dropped or any(lease.writer is None for lease in record.leases):
         return answer
+    all_ticks = [(MIN_TICK, MAX_TICK)]
+    omitted_ticks = TickSet(list(unrequested) if any(map(may_have_saved_any_tick, record.leases)) else all_ticks)
+    kept = [
+        HeldRange(*part, held.epoch)
+        for held in dropped
+        for part in omitted_ticks.list_missing_ranges(held.start_tick, held.end_tick)
+    ]
     admitted = [
         Extent(*ticks, epoch, ())
         for epoch, ranges in inventory.admitted.items()
         if not is_dropped(epoch)
         for ticks in ranges
     ]
-    other_ticks = subtract_ranges([(MIN_TICK, MAX_TICK)], [(held.start_tick, held.end_tick) for held in dropped])
-    kept = [HeldRange(part.start_tick, part.end_tick, part.epoch) for part in select_extents(admitted, other_ticks)]
+    other_ticks = subtract_ranges(all_ticks, [(held.start_tick, held.end_tick) for held in dropped])
+    other_ticks += [(held.start_tick, held.end_tick) for held in kept]
+    kept += [HeldRange(part.start_tick, part.end_tick, part.epoch) for part in select_extents(admitted, other_ticks)]
     kept += [held for held in inventory.held if not is_dropped(held.epoch)]
     return replace(answer, inventories={stream: replace(inventory, held=sorted(kept, key=attrgetter("start_tick")))})
 

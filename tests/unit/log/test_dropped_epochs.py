@@ -58,6 +58,15 @@ def test_ticks_of_a_restarted_node_stay_undecided_until_the_rest_of_each_copyset
     assert decide_slot(record, logs, answers, (), 2).copies == [(STREAM, Extent(0, 10, 1, build_replicas("a", 2)))]
 
 
+@pytest.mark.parametrize(("has_all_requests", "expected_range"), [(True, (3, 6)), (False, (0, 10))])
+def test_restarted_copyset_keeps_every_tick_that_may_be_requested(has_all_requests, expected_range):
+    record = replace(RECORD, leases=(build_lease(2, WriterRole.RETIRED),), logs={STREAM: LogState()})
+    logs = {STREAM: LogFacts(requested=[(3, 6)], has_all_requests=has_all_requests)}
+    answers = build_answers("a", record, 10, held=[(0, 10)], boot_id=2) | build_answers("bc", record, 10, boot_id=2)
+    expected_extent = Extent(*expected_range, 1, build_replicas("a", 2))
+    assert decide_slot(record, logs, answers, (), 2).copies == [(STREAM, expected_extent)]
+
+
 @run_in_loop
 async def test_ticks_that_a_listed_epoch_appended_again_are_kept():
     node = await start_storage()

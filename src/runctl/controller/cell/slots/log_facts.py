@@ -102,6 +102,7 @@ class FactCollector:
         past_requests = [request for index in indexes if (request := index.find_request(slot, stream))]
         requests = [current_request, *past_requests] if current_request else past_requests
         history = [ticks for request in past_requests for ticks in request.ranges]
+        slot_spec, is_schedule_outdated = spec.slots_by_id.get(slot), self._is_schedule_outdated(record)
         return LogFacts(
             trimmed_tick=self._table.get_trimmed_tick(slot, stream),
             committed_extents=self._table.extents.list_values(slot, stream),
@@ -110,13 +111,14 @@ class FactCollector:
             reported_losses=progress.losses[slot, stream],
             unsavable=self._list_unsavable_ranges(record, current_request) if current_request else [],
             requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
+            has_all_requests=slot_spec is not None and stream is not slot_spec.dump_stream and not is_schedule_outdated,
             timely=merge_ranges(ticks for request in requests for ticks in request.timely_ranges),
             # The margin is for a read that was in flight at the report.
             expired_tick=min(
                 self.find_ring_tick(max_age_s + timing.progress_interval_s),
                 floor_to_grid(reported_ring_tick, spec.grid_ticks),
             ),
-            queued_tick=MIN_TICK if self._is_schedule_outdated(record) else queued_tick,
+            queued_tick=MIN_TICK if is_schedule_outdated else queued_tick,
             requestable_tick=self.find_requestable_tick(slot, stream),
             history=clip_ranges(history, MIN_TICK, self._get_past_tick() or MAX_TICK) if history else [],
             archived=self._list_archived_ranges(slot, stream).ranges if is_rebuilding(record) else [],
