@@ -26,6 +26,10 @@ from runctl.model.ticks import (
 )
 from runctl.protocol.storage import Priority
 
+# Each change of writer or copyset starts an extent, and every report carries all of them. While the final tick stands
+# still, they would grow until the reports use all CPU time. A fence finds the data of those that are forgotten (F5).
+MAX_EXTENT_COUNT = 500
+
 
 @dataclass(eq=False, slots=True)
 class Batch:
@@ -51,7 +55,7 @@ class LogWriter:
         self.stream = stream
         self.lease = lease
         self.first_tick = MIN_TICK
-        # Both include what other writers have reported. Extents may overlap.
+        # Both include what other writers have reported. Extents may overlap, and the oldest may be forgotten.
         self.extents: list[Extent] = []
         self.losses: list[Gap] = []
         # The ticks that are known to be saved, or that storage no longer admits.
@@ -144,7 +148,7 @@ class LogWriter:
     def _add_extents(self, extents: list[Extent]) -> int:
         """Return how many of their ticks were not known to be saved."""
         known_tick_count = count_ticks(self.saved_ranges)
-        self.extents = extend_extents(self.extents, extents)
+        self.extents = extend_extents(self.extents, extents)[-MAX_EXTENT_COUNT:]
         self.saved_ranges = merge_ranges(
             self.saved_ranges + [(extent.start_tick, extent.end_tick) for extent in extents]
         )

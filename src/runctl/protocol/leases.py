@@ -68,6 +68,7 @@ class StreamProgress(Struct, array_like=True, gc=False):
     """What a writer knows of one log from its first tick on, including what the other writers have told it."""
 
     stream: Stream
+    # Only the latest MAX_EXTENT_COUNT.
     extents: list[Extent]
     # Requested ticks that can no longer be read, with the observed reason.
     losses: list[Gap]
