@@ -170,7 +170,7 @@ def plan_processes(snapshot: ProcessSnapshot) -> ProcessPlan:
 
 def _plan_process(snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan) -> None:
     template = snapshot.get_target_version(process)
-    if not (selected := _select_replicas(snapshot, process, plan)):
+    if not (selected := _select_replicas(snapshot, process, loads, plan)):
         _spread_replicas(snapshot, process, loads, plan)
         return
     eligible = {server.name: server for server in snapshot.list_eligible_servers(process)}
@@ -251,7 +251,7 @@ def _spread_replicas(snapshot: ProcessSnapshot, process: ProcessSpec, loads: Ser
 
 
 def _select_replicas(
-    snapshot: ProcessSnapshot, process: ProcessSpec, plan: ProcessPlan
+    snapshot: ProcessSnapshot, process: ProcessSpec, loads: ServerLoads, plan: ProcessPlan
 ) -> dict[int, tuple[ProcessSpec, str]]:
     """Return the indexes of the replicas that need a new record now, each with its version and its cause.
 
@@ -277,6 +277,13 @@ def _select_replicas(
             selected.setdefault(index, (replica.process, LAUNCH_FAILURE_CAUSE))
     plan.is_converged &= not (selected or outdated)
     if outdated and not snapshot.is_dump_in_progress:
+        # A replica that cannot leave its drained server would use up every step.
+        eligible = snapshot.list_eligible_servers(process)
+        for replica in [snapshot.replicas[names[index]] for index in outdated]:
+            if replica.server in snapshot.draining_servers and not any(
+                loads.has_room(server, version) for server in eligible for version in (template, replica.process)
+            ):
+                del outdated[replica.index]
         for index, version in _select_step(snapshot, process, outdated):
             selected[index] = version, outdated[index]
     return selected
