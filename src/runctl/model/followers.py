@@ -4,6 +4,8 @@ Invariant: each followed slot is in at least one checkpoint of its process, beca
 the checkpoint of the slot's assigned replica has it. Any of these positions is safe: an older one only repeats data.
 """
 
+import math
+from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
 from datetime import datetime
 
@@ -21,6 +23,8 @@ EMPTY_STATE = "{}"
 MIN_LAG_LIMIT_S = 3.0
 # A position that is further ahead of the cluster clock comes from a clock that has since stepped back.
 MAX_POSITION_LEAD_TICKS = to_ticks(1.0)
+# No replica follows more than this multiple of an even share of the slots.
+MAX_SHARE_FACTOR = 1.25
 
 
 class FirstStart(Struct, frozen=True):
@@ -124,8 +128,16 @@ def merge_slot_epochs(slots: Iterable[SlotId], sources: Sequence[Mapping[SlotId,
 
 
 def assign_slots(slots: Iterable[SlotId], replica_count: int) -> dict[SlotId, int]:
-    """Return each slot's replica index. Neighbours go to different replicas, so each has a part of every module."""
-    return {slot: position % replica_count for position, slot in enumerate(sorted(slots))}
+    """Return each slot's replica index. Neighbours go to different replicas, so each has a part of every module.
+
+    A slot's own number decides, so that adding or removing another moves no slot: two replicas can get the same
+    records during a move. Only numbers that this would divide unevenly, such as all even ones, go by their position.
+    """
+    assignment = {slot: slot % replica_count for slot in sorted(slots)}
+    largest_count = max(Counter(assignment.values()).values(), default=0)
+    if largest_count <= MAX_SHARE_FACTOR * math.ceil(len(assignment) / replica_count):
+        return assignment
+    return {slot: position % replica_count for position, slot in enumerate(assignment)}
 
 
 def redistribute_slots(

@@ -99,3 +99,13 @@ def test_slots_that_a_failed_version_did_not_follow_keep_their_position(api, is_
         set_good_version(narrow_version)
     unread = place_replica(api, 3).save_checkpoint(CheckpointRequest()).unread
     assert unread == {0: [(900, MAX_TICK)], 12: [(expected_tick, MAX_TICK)]}
+
+
+@pytest.mark.parametrize("replica_count", [2, 3, 5])
+@pytest.mark.parametrize("slots", [range(1, 24), range(12, 24), [*range(5), *range(6, 24)]])
+def test_adding_slots_moves_no_other_slot(slots, replica_count):
+    assert assign_slots(slots, replica_count).items() <= assign_slots(range(24), replica_count).items()
+
+
+def test_slots_with_a_common_stride_are_still_divided_evenly():
+    assert sorted(assign_slots(range(0, 16, 2), 2).values()) == [0] * 4 + [1] * 4
