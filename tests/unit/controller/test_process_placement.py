@@ -164,14 +164,7 @@ def test_drain_passes_a_broken_replica_unless_no_required_one_would_work(
 
 
 def test_replica_that_cannot_leave_its_drained_server_does_not_stall_a_rollout():
-    servers = tuple(replace(server, cpus=2) for server in SERVERS)
-    process = replace(WORKER, replicas=len(servers), cpus=2)
+    process = replace(WORKER, replicas=len(SERVERS), cpus=1)
     replicas = place_replicas(process)
-    snapshot = ProcessSnapshot(
-        spec=ClusterSpec(name="test", servers=servers, processes=(replace(process, command=("new",)),)),
-        replicas=replicas,
-        reachable_servers={server.name for server in servers},
-        draining_servers={replicas["worker-0"].server},
-        is_available=lambda name: True,
-    )
-    assert list_moves(plan_processes(snapshot)) == [(1, replicas["worker-1"].server)]
+    plan = compute_plan([replace(process, command=("new",))], replicas, draining_servers={replicas["worker-0"].server})
+    assert list_moves(plan) == [(1, replicas["worker-1"].server)]
