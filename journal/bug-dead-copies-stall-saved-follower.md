@@ -8,8 +8,9 @@
 cell's controller, which is busy just then, in a loop that all followers of an API server share.
 
 **Fix:** A batch waits for those reads for 1 s. The unfinished ones go on in the background, as the archive's do, and a later batch takes their result. So a slow disk still delivers. A query of a cell's controller does the same, unless there is nothing else to read.
+With hundreds of dead logs, their ranges were the oldest and still took all readers of each batch, so ranges whose nodes have all failed recently go last.
 
-**Test:** `test_slow_copies_of_one_slot_delay_no_saved_data_of_another` and `test_slow_controller_delays_no_saved_data_that_the_writers_locate` in `tests/simulation/test_follower_faults.py`.
+**Test:** `test_slow_copies_of_one_slot_delay_no_saved_data_of_another` and `test_slow_controller_delays_no_saved_data_that_the_writers_locate` in `tests/simulation/test_follower_faults.py`, and `tests/unit/archive/test_dead_copies.py`.
 
 The tester's script then had one stall, of 3.7 s, in one trial of `two-cells` on six cores.
 

@@ -13,7 +13,7 @@ from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.ticks import MAX_TICK, clip_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, subtract_ranges
 from runctl.node.signals import Signal
 from runctl.transport.errors import TransportError
 
@@ -177,7 +177,13 @@ async def _read_oldest_ranges(
 
     Each reader starts one read, and further ones only before `deadline`.
     """
-    remaining = [(log_range.start_tick, log_range) for log_range in ranges]
+
+    def rank_range(log_range: LogRange) -> tuple[bool, Tick, LogRange]:
+        """The ranges of dead nodes are the oldest, and would occupy all readers of every batch."""
+        slot, stream, start_tick, _ = log_range
+        return logs[slot, stream].has_only_suspected_replicas(start_tick), start_tick, log_range
+
+    remaining = list(map(rank_range, ranges))
     heapq.heapify(remaining)
     batch: list[Block] = []
     byte_count, is_partial = 0, False
@@ -185,13 +191,13 @@ async def _read_oldest_ranges(
     async def read_remaining_ranges() -> None:
         nonlocal byte_count, is_partial
         while remaining and byte_count < BATCH_BYTES:
-            _, log_range = heapq.heappop(remaining)
+            *_, log_range = heapq.heappop(remaining)
             blocks = await read_prefix(logs[log_range.slot, log_range.stream], log_range)
             batch.extend(blocks)
             is_partial |= not blocks
             byte_count += sum(block.size_bytes for block in blocks)
             if blocks and (next_tick := blocks[-1].end_tick) < log_range.end_tick:
-                heapq.heappush(remaining, (next_tick, log_range._replace(start_tick=next_tick)))
+                heapq.heappush(remaining, rank_range(log_range._replace(start_tick=next_tick)))
             if asyncio.get_running_loop().time() >= deadline:
                 return
 

@@ -153,9 +153,17 @@ class SavedLog:
         """Return False only if the controller reported every replica of the extent at `tick` as unavailable."""
         if self.layout.losses[find_overlap(self.layout.losses, tick, tick + 1)]:
             return True
-        extents = self.layout.extents[find_overlap(self.layout.extents, tick, tick + 1)]
-        nodes = {replica.node for extent in extents for replica in extent.replicas}
+        nodes = self._list_replica_nodes(tick)
         return not nodes or not nodes.issubset(self._layouts.unavailable_nodes)
+
+    def has_only_suspected_replicas(self, tick: Tick) -> bool:
+        """Return whether a read from every replica of the extent at `tick` has failed recently."""
+        nodes = self._list_replica_nodes(tick)
+        return bool(nodes) and all(map(self._source.log_reader.is_suspected, nodes))
+
+    def _list_replica_nodes(self, tick: Tick) -> set[str]:
+        extents = self.layout.extents[find_overlap(self.layout.extents, tick, tick + 1)]
+        return {replica.node for extent in extents for replica in extent.replicas}
 
     async def read_blocks(self, start_tick: Tick, end_tick: Tick, read_ahead: ReadAhead | None = None) -> list[Block]:
         """Return a non-empty prefix of the saved range [start_tick, end_tick), or raise UnreadableRangeError."""

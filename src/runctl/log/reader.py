@@ -37,6 +37,9 @@ class LogReader:
         # The timeout for each replica but the last.
         self.failover_timeout_s = READ_TIMEOUT_S
 
+    def is_suspected(self, node: str) -> bool:
+        return self._suspected_until.get(node, 0) > asyncio.get_running_loop().time()
+
     async def read_chunks(
         self, layouts: LogLayoutList, layout: LogLayout, start_tick: Tick, end_tick: Tick, max_bytes: int
     ) -> list[Chunk]:
@@ -62,7 +65,7 @@ class LogReader:
             key=lambda node: (
                 node in layouts.unavailable_nodes,
                 node not in listed_nodes,
-                self._suspected_until.get(node, 0) > loop.time(),
+                self.is_suspected(node),
                 self._read_counts[node],
             )
         )

@@ -22,6 +22,9 @@ class FakeLog:
     def __init__(self, slot, read_archive):
         self._slot, self._read_archive = slot, read_archive
 
+    def has_only_suspected_replicas(self, _tick):
+        return False
+
     async def read_blocks(self, start_tick, end_tick):
         if start_tick < TRIMMED_TICK:
             await self._read_archive()
