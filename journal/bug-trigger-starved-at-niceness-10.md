@@ -8,6 +8,6 @@
 
 **Fix:** a process whose `api_role` may send alerts keeps the daemons' priority. A higher priority only during the start was rejected: a running trigger can be starved too.
 
-**Test:** `test_process_that_may_send_alerts_has_the_cpu_priority_of_the_daemons` in `tests/cluster/processes/test_failed_servers.py`. The 180 bursts were not repeated.
+**Test:** `test_process_that_may_send_alerts_has_the_cpu_priority_of_the_daemons` in `tests/cluster/processes/test_failed_servers.py`. [100 further bursts](live-followers.md#with-the-trigger-at-the-daemons-priority) all had complete dumps.
 
 **Cost:** such a process competes equally with the daemons of a saturated server, unless it has `limits.cpus`. Not measured.

@@ -130,6 +130,19 @@ Three more were cancelled to free the machine.
 - In seed 2011, that archiver's disk had been corrupted 8 s before the last fault. The wait for repairs looks only for missing copies,
   and the scrub logged this one as damaged only in the last seconds of the trial. Its repair was not observed.
 
+### With the trigger at the daemons' priority
+
+Commit 4cbc3eb0, `small`, 20 bursts per trial. Each trial had four cores of its own on a shared virtual machine. Every trial passed all checks and lost nothing.
+The seeds give other schedules than above, because chaos has gained a fault.
+
+| Seed | Faults | Incomplete dumps | Slowest alert, s | Least ring headroom, s |
+|---|---|---|---|---|
+| 2002 | 149 | 0 | 3.16 | 1.46 |
+| 2009, with four busy loops on the same cores | 145 | 0 | 3.23 | 1.45 |
+| 2021 | 137 | 0 | 3.35 | 0.98 |
+| 2022 | 145 | 0 | 3.57 | 0.93 |
+| 2023 | 153 | 0 | 3.80 | 0.52 |
+
 ## `rack-loss` with the trigger
 
 Commit 31c2434, with the change for `equivalent_ids`. Nine trials each, alternating in threes with the same seeds, alone on 32 cores.
