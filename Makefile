@@ -5,9 +5,12 @@ CORE_COUNT := $(shell nproc)
 UNIT_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16)))
 # A simulated cluster needs up to two cores, and timers need slack.
 TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 3 ? 1 : $(CORE_COUNT) / 3)))
+# A cluster of two cells needs about six cores in a dump.
+CELL_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 10 ? 1 : $(CORE_COUNT) / 10)))
 PYTEST := $(VENV)/bin/pytest --dist loadgroup --durations 10
 UNIT_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py
 FAILOVER_TESTS := tests/cluster/test_failover.py
+CELL_TESTS := tests/cluster/cells
 
 .PHONY: install demo demo-lowest test test-extended test-lab test-all lint
 
@@ -34,7 +37,8 @@ test: install
 	$(PYTEST) --numprocesses $(TEST_WORKERS) $(FAILOVER_TESTS)
 
 test-extended: install
-	$(PYTEST) --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(UNIT_TESTS) $(FAILOVER_TESTS) tests/lab)
+	$(PYTEST) --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(UNIT_TESTS) $(FAILOVER_TESTS) $(CELL_TESTS) tests/lab)
+	$(PYTEST) --numprocesses $(CELL_WORKERS) $(CELL_TESTS)
 
 # Each of these tests needs the whole of a large machine.
 test-lab: install

@@ -18,11 +18,9 @@ LAB_CORE_COUNT = 16
 LAB_MEMORY_GB = 24
 LAB_DISK_GB = 45
 FAULT_MATRIX_PATH = "tests/cluster/test_fault_matrix.py"
-# Each of these clusters needs the cores of two workers, so they run one after another.
-CELLS_PATH = "tests/cluster/cells"
 # Long tests go first, and short ones fill the time until those end. The longest matching prefix applies.
 PATH_ORDER = (
-    CELLS_PATH,
+    "tests/cluster/cells",
     "tests/cluster/test_chaos.py",
     "tests/promise_check",
     "tests/cluster/archive/test_soak.py",
@@ -68,9 +66,7 @@ def describe_missing_lab_resources():
 def pytest_collection_modifyitems(items):
     items.sort(key=get_order_index)
     for item in items:
-        if item.nodeid.startswith(CELLS_PATH):
-            item.add_marker(pytest.mark.xdist_group("cells"))
-        elif SHARED_FIXTURES.intersection(item.fixturenames) and not item.nodeid.startswith(FAULT_MATRIX_PATH):
+        if SHARED_FIXTURES.intersection(item.fixturenames) and not item.nodeid.startswith(FAULT_MATRIX_PATH):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
     if missing := describe_missing_lab_resources():
         for item in filter(is_lab_test, items):
