@@ -40,3 +40,18 @@ failover helps, and the real detector would lose data.
 | `test_compound_fault_loses_nothing[kill_owner_while_all_disks_are_slow]` | Appends take up to 4 s, and a look-back has as little as 2.5 s: down to -1.79 s in 40 seeds of the segment log. |
 | `test_syncs_of_7_s_on_every_disk_move_and_lose_nothing` | An append waits for two syncs of 7 s. |
 | `test_storage_syncs_of_7_s_for_40_s_move_no_slot_and_keep_the_end_of_the_run` | The same on a real cluster. |
+
+## The late alert's test needs CPU time
+
+`test_alert_that_reaches_further_back_than_its_predecessor_is_late_only_beyond_the_ring` leaves the cluster a tenth of the ring, 1 s, to save the oldest timely ticks of
+24 slots. Its 36 MB of look-back fit into the writers' windows at once, and keep three cores busy for about 0.5 s. With busy loops on those three cores:
+
+| Busy loops | Least headroom | With the attempt below |
+|---|---|---|
+| 0 | 0.43, 0.48, 0.52 s | 0.63 s |
+| 3 | 0.12 s | |
+| 6 | -0.41 s | -0.21, -0.06 s |
+| 12 | -0.31 s | -0.86 s |
+
+No trial lost a timely tick, because every first read came within 0.8 s. Only the acknowledgements were late. The attempt kept a log from reading ticks with ample headroom
+while it held expiring ones. It gained too little, and would not apply at the detector's rates, so it was dropped. The test is unchanged, and needs about half of its three cores.
