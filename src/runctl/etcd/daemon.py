@@ -50,7 +50,7 @@ from runctl.etcd.rpc import EtcdMember, RangeResponse, RpcError, StatusResponse
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError, Transaction
 from runctl.etcd.wal import read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
-from runctl.model.spec import NodeSpec, ServerSpec
+from runctl.model.spec import NodeSpec, ServerSpec, compute_quorum
 from runctl.node.context import NodeContext
 from runctl.node.peer_specs import fetch_peer_specs
 from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState, RaftPosition, SkipAbsentMembers
@@ -75,8 +75,8 @@ SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5
 NOT_DECLARED_REASON = "the configuration does not give this server the etcd role"
 UNELECTABLE_REASON = (
-    "only a learner's disk is left, so no member can be elected; restore a voter's disk, or start an empty store "
-    "with `runctl store recover {}`"
+    "only a disk of a learner, or one whose voters have mostly been replaced, is left, so no member can be elected; "
+    "restore a current voter's disk, or start an empty store with `runctl store recover {}`"
 )
 STORE_ERRORS = (RpcError, StoreUnavailableError, UnsupportedFormatError)
 
@@ -193,7 +193,7 @@ class EtcdSupervisor:
             logger.warning("an operator chose to start without the members on %s", request.servers)
             self._skipped_servers = request.servers
         elif self._report.is_unelectable and self._server.name in request.servers:
-            logger.warning("an operator chose to give up the store, whose only log is a learner's")
+            logger.warning("an operator chose to give up the store, in which no member can be elected")
             self._report.abandoned_cluster_id = read_cluster_id(self._process.data_directory)
 
     def _adopt_members(self, spec_generation: int, servers: list[ServerSpec]) -> None:
@@ -468,7 +468,10 @@ class EtcdSupervisor:
         except RpcError:
             return True
         own_id = read_member_id(self._process.data_directory)
-        return any(member.id == own_id and not member.is_learner for member in members)
+        voters, declared_urls = [member for member in members if not member.is_learner], self._get_declared_peer_urls()
+        # An old disk can list voters that have since been replaced, and no supervisor starts those again.
+        declared_count = sum(member.peer_urls[0] in declared_urls.values() for member in voters)
+        return any(member.id == own_id for member in voters) and declared_count >= compute_quorum(len(voters))
 
     async def _has_outdated_member_ids(self) -> bool:
         others = await self._fetch_other_reports()

@@ -574,3 +574,32 @@ def test_operator_replaces_a_store_whose_only_disk_is_that_of_a_lagging_learner(
         await etcd.wait_for_voters()
         await put_value(store, "/key", b"in the new store")
         assert read_cluster_id(etcd.get_data_directory("s1").with_suffix(".previous")) == old_cluster_id
+
+
+def test_operator_replaces_a_store_whose_only_disk_lists_mostly_replaced_members(etcd):
+    @run_with_store(etcd)
+    async def replace_members(store):
+        async def has_only_declared_voters():
+            return (await get_voter_ids(store)).keys() == set(etcd.servers)
+
+        etcd.snapshot_disk("s1")
+        for old_server, new_server in (("s2", "s4"), ("s3", "s5")):
+            await apply_members(etcd, store, [*(server for server in etcd.servers if server != old_server), new_server])
+            etcd.start_members(new_server)
+            await etcd.wait_for_voters(new_server)
+            etcd.kill_members(old_server)
+            await poll_until(has_only_declared_voters)
+
+    async def recover_store():
+        await etcd.wait_for_reports(["s1"], lambda report: "`runctl store recover s1`" in report.reason)
+        with closing(PeerPool(etcd.build_context().network)) as peers:
+            for server in etcd.spec.servers:
+                await peers.call(get_supervisor_address(server), SkipAbsentMembers(["s1"]), WAIT_TIMEOUT_S)
+        await etcd.wait_for_voters()
+
+    etcd.kill_members(*etcd.servers)
+    etcd.roll_back_disk("s1")
+    etcd.wipe_disk("s4")
+    etcd.wipe_disk("s5")
+    etcd.start_members(*etcd.servers)
+    asyncio.run(recover_store())
