@@ -18,11 +18,12 @@ from h5py import h5a, h5d, h5g, h5s
 
 from runctl.archive.hdf5_writer import FORMAT_VERSION, get_hdf5_type
 from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, Table, build_data_block
+from runctl.model.archive import FileRange, build_file_ranges, iterate_log_ranges
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.formats import check_format_version
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import find_first_overlap
+from runctl.model.ticks import Tick, TickRange, find_first_overlap
 
 # h5py locks each call, so two threads that open logs would switch at almost every one. This lock covers the sequence.
 _OPEN_LOG_LOCK = threading.Lock()
@@ -68,6 +69,24 @@ class Hdf5Reader:
 
     def close(self) -> None:
         self._file.close()
+
+    def read_tick_bounds(self) -> TickRange:
+        return Tick(int(self._file.attrs["start_tick"])), Tick(int(self._file.attrs["stop_tick"]))
+
+    def read_file_ranges(self, stream: Stream, expected: tuple[FileRange, ...]) -> tuple[FileRange, ...]:
+        """Each log costs a seek, so all are read only if the slots or one log of each `expected` range differ."""
+
+        def read_log_range(slot: SlotId) -> LogRange:
+            group = h5g.open(self._file.id, f"/slots/{slot}/{stream}".encode())
+            start_tick, end_tick = (Tick(_read_integer_attribute(group, name)) for name in (b"start_tick", b"end_tick"))
+            return LogRange(slot, stream, start_tick, end_tick)
+
+        slots = sorted(SlotId(int(name)) for name in self._file["slots"])
+        logs = list(iterate_log_ranges(stream, expected))
+        samples = {(log.start_tick, log.end_tick): log for log in logs}.values()
+        if slots == sorted(log.slot for log in logs) and all(read_log_range(log.slot) == log for log in samples):
+            return expected
+        return build_file_ranges(map(read_log_range, slots))
 
     def list_gaps(self, slot: SlotId, stream: Stream) -> list[Gap]:
         return self._open_log(slot, stream).gaps

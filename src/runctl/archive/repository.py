@@ -16,9 +16,8 @@ from pathlib import Path
 import msgspec
 
 from runctl.archive.hdf5_reader import Hdf5Reader
-from runctl.archive.hdf5_writer import FORMAT_VERSION
+from runctl.archive.manifests import correct_from_data_file, decode_manifest, encode_manifest, read_manifest
 from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges
-from runctl.model.formats import decode_versioned
 from runctl.model.gaps import GapReason, LogGap
 from runctl.node.files import sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy
@@ -33,47 +32,22 @@ _SUFFIXES = {CopyState.PUBLISHED: "", CopyState.DAMAGED: ".damaged", CopyState.S
 _FILE_SYSTEM_RESERVE_FRACTION = 0.02
 
 
-class _Manifest(msgspec.Struct):
-    """The content of a manifest, and of one line of the release log."""
-
-    format_version: int
-    file: ArchiveFile
-
-
 def read_released_files(node_directory: Path) -> list[ArchiveFile]:
     # A manifest moves into the log, so this order misses none.
     unlogged = _read_unlogged_releases(node_directory)
     path = node_directory / RELEASE_LOG_NAME
     complete_lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
     # The run controller copies a record that is skipped here from another archiver's log.
-    logged = filter(None, (_decode_manifest(line, path) for line in complete_lines))
-    return [*logged, *unlogged.values()]
+    logged = filter(None, (decode_manifest(line, path) for line in complete_lines))
+    return [*(record.file for record in logged), *unlogged.values()]
 
 
 def _read_unlogged_releases(node_directory: Path) -> dict[Path, ArchiveFile]:
     files = {}
     for path in node_directory.glob(f"manifests/*{_RELEASED_SUFFIX}"):
-        if file := _read_manifest(path):
-            files[path] = file
+        if manifest := read_manifest(path):
+            files[path] = manifest.file
     return files
-
-
-def _read_manifest(path: Path) -> ArchiveFile | None:
-    try:
-        return _decode_manifest(path.read_bytes(), path)
-    except FileNotFoundError:
-        return None
-    except OSError as error:
-        logger.warning("ignoring the unreadable manifest %s: %s", path, error)
-        return None
-
-
-def _decode_manifest(data: bytes, path: Path) -> ArchiveFile | None:
-    try:
-        return decode_versioned(data, _Manifest, FORMAT_VERSION, path).file
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        logger.warning("ignoring a malformed record in %s: %s", path, error)
-        return None
 
 
 class FileRepository:
@@ -216,7 +190,7 @@ class FileRepository:
 
         def read_manifests(listed_names: set[str]) -> tuple[ArchiveFile, ...]:
             paths = (path for path in self._manifest_directory.glob("[!.]*.json") if path.stem not in listed_names)
-            return tuple(filter(None, map(_read_manifest, paths)))
+            return tuple(manifest.file for manifest in map(read_manifest, paths) if manifest)
 
         async with self._lock:
             return await asyncio.to_thread(read_manifests, set(self.copies))
@@ -263,7 +237,7 @@ class FileRepository:
                 await asyncio.to_thread(self._log_release, *missing)
 
     def _write_manifest(self, file: ArchiveFile) -> None:
-        write_file_atomically(self._get_manifest_path(file.name), msgspec.json.encode(_Manifest(FORMAT_VERSION, file)))
+        write_file_atomically(self._get_manifest_path(file.name), encode_manifest(file))
 
     def _find_unlisted_copies(self, listed_names: set[str]) -> list[tuple[FileCopy, int | None]]:
         names = {name.removesuffix(_SUFFIXES[CopyState.DAMAGED]) for name in os.listdir(self.directory)} - listed_names
@@ -326,7 +300,7 @@ class FileRepository:
             # A crash or a full disk can leave an incomplete last line, which would make the next one unreadable.
             if (size := log.tell()) and os.pread(log.fileno(), 1, size - 1) != b"\n":
                 log.truncate(self._release_log_path.read_bytes().rfind(b"\n") + 1)
-            log.writelines(msgspec.json.encode(_Manifest(FORMAT_VERSION, file)) + b"\n" for file in files)
+            log.writelines(encode_manifest(file) + b"\n" for file in files)
             log.flush()
             os.fsync(log.fileno())
         sync_directory(self._release_log_path.parent)
@@ -335,8 +309,21 @@ class FileRepository:
         return self._manifest_directory / f"{name}.json"
 
     def _load_copy(self, manifest_path: Path) -> FileCopy | None:
-        file = _read_manifest(manifest_path)
-        return self._find_copy(file) if file and manifest_path == self._get_manifest_path(file.name) else None
+        manifest = read_manifest(manifest_path)
+        if manifest is None or manifest_path != self._get_manifest_path(manifest.file.name):
+            return None
+        copy = self._find_copy(manifest.file)
+        return copy if copy is None or manifest.has_checksum else self._upgrade_manifest(copy)
+
+    def _upgrade_manifest(self, copy: FileCopy) -> FileCopy:
+        """Give the manifest of an earlier release a checksum, if the data file can confirm its ranges."""
+        file = correct_from_data_file(copy.file, self.get_path(copy.file.name, copy.state))
+        if file is None:
+            return copy
+        # On a full disk, the next start repeats this.
+        with contextlib.suppress(OSError):
+            self._write_manifest(file)
+        return FileCopy(file, copy.state)
 
     def _find_copy(self, file: ArchiveFile) -> FileCopy | None:
         return next((FileCopy(file, state) for state in _SUFFIXES if self.get_path(file.name, state).exists()), None)

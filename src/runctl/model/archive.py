@@ -128,6 +128,14 @@ def build_file_ranges(ranges: Iterable[LogRange]) -> tuple[FileRange, ...]:
     return tuple(FileRange(*ticks, compress_slots(slots[ticks])) for ticks in sorted(slots))
 
 
+def clip_file_ranges(ranges: Iterable[FileRange], start_tick: Tick, end_tick: Tick) -> tuple[FileRange, ...]:
+    return tuple(
+        FileRange(max(part.start_tick, start_tick), min(part.end_tick, end_tick), part.slot_ranges)
+        for part in ranges
+        if max(part.start_tick, start_tick) < min(part.end_tick, end_tick)
+    )
+
+
 def iterate_log_ranges(stream: Stream, ranges: Iterable[FileRange]) -> Iterator[LogRange]:
     for file_range in ranges:
         for slot in expand_slots(file_range.slot_ranges):

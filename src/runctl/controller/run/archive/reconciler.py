@@ -185,7 +185,8 @@ class ArchiveReconciler:
             directives_revision=self._store.mirror.get_view(DIRECTIVES).get_revision(),
             rebuild_revision=self._recovery.get_rebuild_revision(),
             catalogued=list_stream_ranges(catalogue.list_untrimmed_files()) + released,
-            protected=list_stream_ranges(protected) + released,
+            # A release log that has not been read yet may contradict the others.
+            protected=list_stream_ranges(protected) + (released if self._recovery.is_catalogue_complete else []),
             unfinished=list_stream_ranges([*staged, *tasks]),
             file_bytes=self._compute_file_bytes(),
             archiver_count=sum(view.is_current and not view.is_draining for view in views),

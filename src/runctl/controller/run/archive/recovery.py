@@ -285,7 +285,7 @@ class ArchiveRecovery:
     async def _catalogue_untrimmed_releases(self) -> None:
         """Without an entry, the untrimmed ticks of a released file would be archived again."""
         untrimmed, trimmed_ticks = [], self._copies.trimmed_ticks
-        for file in list(self._releases.files.values()):
+        for file in map(self._releases.clip_file, list(self._releases.files.values())):
             if file.name not in self._catalogue.files and any(
                 end_tick > trimmed_ticks.get((slot, stream), MIN_TICK)
                 for slot, stream, _, end_tick in iterate_log_ranges(file.stream, file.ranges)

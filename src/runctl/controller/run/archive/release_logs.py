@@ -6,11 +6,14 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
-from runctl.model.archive import ArchiveFile, FileRange
+from runctl.model.archive import ArchiveFile, FileRange, build_file_ranges, clip_file_ranges, iterate_log_ranges
+from runctl.model.blocks import LogRange
 from runctl.model.identifiers import Stream
 from runctl.model.slot_ranges import SlotRanges
-from runctl.model.ticks import TickRange, merge_ranges
+from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.archive import StreamRanges
 from runctl.protocol.archive_history import ExtendReleaseLog, ReadReleaseLog
@@ -32,6 +35,8 @@ class ReleaseLogs:
         self.logged_files: dict[str, ArchiveFile] = {}
         self.vanished_files: dict[str, ArchiveFile] = {}
         self._ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
+        # No released range counts beyond this tick, so a damaged `end_tick` cannot claim later data.
+        self._confirmed_ticks: defaultdict[Stream, Tick] = defaultdict(lambda: MIN_TICK)
         # By archiver, the connection over which its log was read. One that reconnects may have another disk.
         self._read_connections: dict[str, Connection] = {}
 
@@ -40,11 +45,31 @@ class ReleaseLogs:
         return connection is not None and connection is view.member.connection
 
     def add_files(self, files: Iterable[ArchiveFile]) -> None:
+        """Records of release 0.3.0 have no checksum. Where two of one file differ, only their common ticks count."""
         for file in files:
-            if file.name not in self.files:
+            # A record with `losses` has a checksum. In any other, `stop_tick` is the only check of the ranges' ends.
+            confirmed_tick = file.end_tick if file.losses else file.stop_tick
+            self._confirmed_ticks[file.stream] = max(self._confirmed_ticks[file.stream], confirmed_tick)
+            known = self.files.get(file.name)
+            if known is None:
                 self.files[file.name] = file
-                for part in file.ranges:
-                    self._ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
+                self._add_ranges(file)
+            elif known.sha256 == file.sha256 and known.ranges != file.ranges:
+                logger.error("the release records of %s differ: %s and %s", file.name, known.ranges, file.ranges)
+                # If they share no tick, the damaged record is the one that omits its own data.
+                ranges = _intersect_file_ranges(known, file) or max(known, file, key=_count_data_ranges).ranges
+                self.files[file.name] = replace(known, ranges=ranges)
+                self._ranges.clear()
+                for other in self.files.values():
+                    self._add_ranges(other)
+
+    def _add_ranges(self, file: ArchiveFile) -> None:
+        for part in file.ranges:
+            self._ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
+
+    def clip_file(self, file: ArchiveFile) -> ArchiveFile:
+        """Return the released `file` with only the ranges that may be trimmed. There may be none."""
+        return replace(file, ranges=clip_file_ranges(file.ranges, MIN_TICK, self._confirmed_ticks[file.stream]))
 
     def list_ranges(self) -> list[StreamRanges]:
         """Consecutive files are joined, so the result does not grow with the cluster's age."""
@@ -52,7 +77,7 @@ class ReleaseLogs:
         return [
             StreamRanges(stream, (FileRange(*ticks, slot_ranges),))
             for (stream, slot_ranges), ranges in self._ranges.items()
-            for ticks in ranges
+            for ticks in clip_ranges(ranges, MIN_TICK, self._confirmed_ticks[stream])
         ]
 
     async def read_logs(self) -> None:
@@ -102,3 +127,16 @@ class ReleaseLogs:
             view.logged_release_names = set(names) if view.release_poll_count == release_poll_count else None
             self.vanished_files.update({file.name: file for file in page.vanished_files})
             self._read_connections[view.member.node.name] = connection
+
+
+def _intersect_file_ranges(file: ArchiveFile, other: ArchiveFile) -> tuple[FileRange, ...]:
+    return build_file_ranges(
+        LogRange(slot, stream, *ticks)
+        for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges)
+        if (part := other.find_range(slot))
+        for ticks in clip_ranges([(start_tick, end_tick)], part.start_tick, part.end_tick)
+    )
+
+
+def _count_data_ranges(file: ArchiveFile) -> int:
+    return len(clip_file_ranges(file.ranges, file.start_tick, file.stop_tick))
