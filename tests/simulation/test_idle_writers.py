@@ -9,12 +9,13 @@ from runctl.log.writer import LogWriter
 from runctl.model.leases import WriterRole
 from runctl.model.timing import IDLE_INTERVAL_S
 from runctl.protocol.windows import SetWindows
-from runctl.readout.claims import HELP_DELAY_S
 from runctl.readout.peers import PeerExchange
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs
 
 SLOT = 1
+# Equal to HELP_DELAY_S, but not imported, so that a lower HELP_DELAY_S does not shorten it.
+OWNER_ALERT_DELAY_S = 0.25
 
 
 def spy_on(owner, name):
@@ -61,7 +62,7 @@ async def deliver_alert_late_to_the_owner(cluster, operator):
     with spy_on(LogWriter, "queue_chunks") as queue_chunks:
         await deliver_window(cluster, operator, alert, standby)
         # Longer than the standby delay. After the help delay the standby would rightly take the unclaimed ticks.
-        await asyncio.sleep(HELP_DELAY_S)
+        await asyncio.sleep(OWNER_ALERT_DELAY_S)
         await operator.record_alert(alert)
         await asyncio.sleep(2)
     assert list_reading_roles(queue_chunks) == {WriterRole.OWNER}

@@ -51,10 +51,11 @@ def is_counter_refused():
 
 
 @pytest.mark.parametrize("worker_kind", ["sampled", "brief"])
-def test_children_that_nobody_waits_for_count_toward_the_cpu_limit(worker_kind):
+def test_children_that_nobody_waits_for_count_toward_the_cpu_limit(worker_kind, request):
     """Sampled workers count without a perf event too."""
     if worker_kind == "brief" and is_counter_refused():
-        pytest.skip("the kernel refuses perf events")
+        reason = "without perf events, limits.cpus misses children that nobody waits for, and that end within 0.1 s"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     command = [sys.executable, "-c", MONITOR_PROGRAM, worker_kind, SERVER_PROGRAM]
     result = subprocess.run(command, capture_output=True, text=True, check=True)
     assert result.stdout.split()[-1:] == ["SIGSTOP"]
