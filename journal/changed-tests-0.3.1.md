@@ -43,6 +43,45 @@ A second such model read the later changes. `unit/controller/test_archive_copies
 a destroyed file whose manifest survives was wrongly expected to end as `healthy` by itself. That case now releases the file first, and a
 case without manifests keeps the old expectation. The assertions are unchanged. The first case does not check which files it releases.
 
+## The last changes
+
+An independent model reviewer read every change to an existing test, helper, checker or benchmark after 86bdb527. It ran no real cluster.
+Files that the table omits only gained cases or stubs, or lost an `xfail` mark.
+
+| File | Change | Verdict |
+|---|---|---|
+| `unit/agent/test_limits.py` | Skipped the brief workers where perf events are refused | **Weaker, restored.** The bug remains there, so the case is a strict expected failure again. |
+| `unit/sdk/test_clock_steps.py` | An expected failure became `unit/api/test_follower_first_start.py` | Was wrong: its mock advanced without saved data. In a simulated step of an hour between runs, the real position stayed. The replacement is stricter. |
+| `simulation/test_outdated_loss_reasons.py` | Runs a writer | Was wrong, and is stricter: 0.2 s instead of 2 s. A loss in the 3 s after an outage is still `frontend_down`. |
+| `simulation/test_rollback_limits.py` | Waits for a run controller, and 1 s | Was wrong: it read etcd before the recovery, when the API answers nothing. `test_older_store.py` asks the API. |
+| `simulation/test_missed_fence.py`, `test_loan_forecasts.py`, `unit/log/test_dropped_epochs.py` | More cases, or exact results | Stricter |
+| `unit/controller/test_archive_overlaps.py` | Marks the file as trimmed again | As strict. The fixture's commit had undone the trim. |
+| `unit/controller/test_archive_known_issues.py`, `unit/api/test_restore_known_issues.py` | Moved | Stricter, and the same |
+| `cluster/store/test_archive_recovery.py` | `verify` must answer 503 in a recovery; a returned dump has its original losses | Replaced, as strict, and stricter |
+| Cluster tests that send an alert | Wait for the dump's number | Were wrong: a slow etcd gives none. Unit tests still require it in the reply. |
+| `cluster/processes/test_reboot.py`, `test_run_state.py`, `unit/api/test_repeated_transitions.py`, `promise_check/`, `sim/linearizability/` | A failure is no refusal | As strict. Status 502 needs the same justification as 409. |
+| `cluster/cells/test_failures.py` | Colocates the controllers during the run | Stricter: no slot may move then either. |
+| `sim/bench/load.py` | The pollers time `degraded` | Was wrong: it did not ask until the alert had returned. The limit is the same. |
+| `simulation/test_writer_restarts.py` | A new test with a polling client | The old test is as strict. The new one uses 5.2 ms per work item, because it lost data in 2 of 12 orderings at the old one's 6 ms. |
+
+Each of the seven expected failures in `unit/` and `simulation/` was run, and fails at the assertion that its reason describes. The three in `cluster/` were only read, and match their reasons.
+
+### Tests that 0.3.0 had weakened
+
+| Test | Verdict |
+|---|---|
+| Two cells on 24 slots (9085350) | Restored: 752 slots, with the original limits and no expected failure. They fail on three or four cores, so each gets ten. |
+| The promise check's epochs (45c5025) | Restored for a follower that sends `min_epoch`. Without it they can decrease, which `test_follower_epochs.py` shows as an expected failure. |
+| Its earlier alert and resume times | Restored. A backfill is at least 0.5 s, and only combinations beyond the design are exempt from P5. |
+| `test_sharing.py` (99e6eda), `test_cold_start_clock.py` (7cd8e2e) | Restored, with the original capacity and assertion |
+| `test_repair.py` (56fdeed) | Was wrong, because it raced the repair. Its replacement blocks the repair, and requires both results. |
+| Chaos: exhausted cells, total outages, paused memory; `noise` | Restored. No trial has yet been checked for an exhausted cell. |
+| Chaos: postponed moves, a paused process's files, added samples | The old rules were wrong: nobody can commit the move or close the files, and a short trial had no verdict. Added samples show little about leaks. |
+| `wait_for_moves` (8893c13) | Never weaker. That commit cut the limit from 10 s, and the extra second is a live owner's time to report. |
+| `test_slow_seeds.py`, the seeds with 300 slots (84bb88a) | Restored |
+| `test_idle_writers.py` (e073e5b) | **Weaker, for a reason:** 0.25 s instead of 0.35 s, at which a standby now helps by design. The delay no longer follows the constant that it tests. |
+| `test_overload_health.py` (bedec46) | **Slightly weaker, for a reason:** a starved controller reports no headroom. Such a status may be `healthy` if the last known headroom was at least 6 s. |
+
 ## Promises
 
 No promise in `docs/guarantees.md` became weaker. Its new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
