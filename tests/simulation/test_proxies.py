@@ -58,6 +58,9 @@ def test_slot_with_two_slow_writers_loses_nothing():
 
 def test_last_writer_that_is_cut_off_from_its_frontend_loses_nothing():
     async def play_script(cluster, _operator):
+        # The scenario only records the run in etcd, whereas `run start` also waits until the writers have its window.
+        writers = [cluster.daemons[name].slots for name in cluster.list_names(NodeKind.READOUT)]
+        await wait_until(lambda: not any(capture.is_idle for slots in writers for capture in slots.captures.values()))
         for _ in zip(
             cut_owner_from_frontend_and_kill_standby(cluster), faults.pause_control_plane(cluster), strict=True
         ):

@@ -340,7 +340,8 @@ class SlotCapture:
                 return None
         else:
             claims += self._list_peer_claims(stream, present_tick, STALL_TIMEOUT_S)
-            if self.measure_claim_age(now) < STALL_TIMEOUT_S:
+            # A blocked writer's failed reads are repeated, so its claims can stay recent although none is ever saved.
+            if not self.is_blocked and self.measure_claim_age(now) < STALL_TIMEOUT_S:
                 claims += writer.list_queued_ranges() + self._list_read_ranges(stream)
             if not (unsaved := subtract_ranges(unsaved, claims)):
                 return None
