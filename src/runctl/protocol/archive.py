@@ -281,7 +281,7 @@ class RestoredLogs(Message):
 
 
 class RestoreRemovedLogs(Request[RestoredLogs]):
-    """Recreate the logs of slots that have left the configuration, and of which only the archive knows.
+    """Recreate those of the logs of which only the archive knows, such as the ones of removed slots.
 
     Each is final and trimmed up to its tick. It is sent during a recovery, once the other logs are rebuilt.
     """

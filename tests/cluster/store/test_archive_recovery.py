@@ -6,10 +6,14 @@ import json
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api.errors import ApiError, UnavailableError
 from runctl.api.schemas.data import DataSelection
+from runctl.etcd.backup import decode_backup, encode_backup
 from runctl.model.identifiers import NodeKind
+from runctl.model.run_state_cache import MAX_RECORD_COUNT
+from runctl.runs.tables import CONTROL, RUNS
 from tests.cluster.store.test_older_store import read_epochs, repeat_until_accepted
 from tests.support.archive import list_surface_paths, wait_until_archived
 from tests.support.cli import run_cli
@@ -124,6 +128,36 @@ def test_dump_that_only_the_archive_knows_keeps_its_data_and_its_losses(start_cl
     assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
 
 
+def reinstall_cluster(cluster):
+    """Only the archivers' files remain."""
+    cluster.inject_fault("power-loss", "all")
+    cluster.inject_fault("wipe-disk", "site/underground")
+    for path in cluster.layout.directory.glob("servers/surface-*/agent.json.gz"):
+        path.unlink()
+    cluster.restore("all")
+
+
+def test_new_installation_reads_a_module_whose_last_run_is_not_among_the_recent_ones(cluster, tmp_path):
+    client, path = cluster.client, tmp_path / "backup"
+    wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
+    expected = client.verify_data(DataSelection(run=1))
+    backup = decode_backup(client.get_bytes("/store/backup"), "the backup")
+    # These runs stand for many later ones of the first module alone.
+    run = RUNS.decode(backup.values[RUNS.build_key(1)].encode())
+    for number in range(2, MAX_RECORD_COUNT + 2):
+        later_run = replace(run, number=number, slot_groups=run.slot_groups[:1])
+        backup.values[RUNS.build_key(number)] = RUNS.encode(later_run).decode()
+    control = replace(CONTROL.decode(backup.values[CONTROL.prefix].encode()), last_run_number=later_run.number)
+    backup.values[CONTROL.prefix] = CONTROL.encode(control).decode()
+    path.write_bytes(encode_backup(backup))
+
+    reinstall_cluster(cluster)
+    repeat_until_accepted(lambda: client.restore_store(path))
+    wait_for_archive_recovery(cluster)
+    actual = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=1)))
+    assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
+
+
 def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(cluster, tmp_path):
     client = cluster.client
     wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
@@ -131,11 +165,7 @@ def test_new_installation_reads_archived_runs_and_lists_destroyed_ones_as_lost(c
     take_run(cluster)
     client.back_up_store(tmp_path / "backup")
 
-    cluster.inject_fault("power-loss", "all")
-    cluster.inject_fault("wipe-disk", "site/underground")
-    for path in cluster.layout.directory.glob("servers/surface-*/agent.json.gz"):
-        path.unlink()
-    cluster.restore("all")
+    reinstall_cluster(cluster)
     repeat_until_accepted(lambda: client.restore_store(tmp_path / "backup"))
     wait_for_archive_recovery(cluster)
     assert [bool(run.lost_ticks) for run in client.list_runs()] == [False, True]

@@ -1,4 +1,7 @@
-"""Restores the logs of removed slots after a loss of etcd. Their storage nodes may have been removed with them."""
+"""Restores the logs of which only the archive knows after a loss of etcd.
+
+Those belong to removed slots, whose storage nodes may be gone, and to slots that no recent run or dump has captured.
+"""
 
 import asyncio
 from collections import defaultdict
@@ -6,6 +9,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import astuple, replace
 
+from runctl.controller.cell.slots.log_facts import is_rebuilding
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
@@ -50,8 +54,13 @@ class RemovedLogRestorer:
         return RestoredLogs(max(self._store.mirror.get_view(TRIMS).revisions.values(), default=ABSENT_REVISION))
 
     def _is_forgotten(self, slot: SlotId, stream: Stream, tick: Tick) -> bool:
-        """The trim deletes nothing, because no writer has a lease and no extent precedes `tick`."""
-        if slot in self._membership.cluster_spec.slots_by_id or self._table.get_record(slot).leases:
+        """The trim deletes nothing, because no extent precedes `tick`, and the rebuild has found all stored data."""
+        record = self._table.get_record(slot)
+        if slot in self._membership.cluster_spec.slots_by_id:
+            # Only final ticks are archived, so a log that ends before its files was rebuilt without their runs.
+            if is_rebuilding(record) or stream not in record.logs or record.logs[stream].final_tick >= tick:
+                return False
+        elif record.leases:
             return False
         trimmed_tick, extents = (
             self._table.get_trimmed_tick(slot, stream),

@@ -192,12 +192,12 @@ class ArchiveRecovery:
         self._losses_by_file.clear()
 
     async def _restore_removed_logs(self) -> None:
-        """No cell rebuilds a slot that is neither in the configuration nor on a storage node."""
+        """No cell rebuilds a log that is neither in a recent run or dump nor on a storage node."""
         files = [file for file in self._catalogue.untrimmed_files.values() if file.state is not FileState.WITHDRAWN]
         spec, trims = self._membership.spec, defaultdict[CellId, list[Trim]](list)
         for log, ranges in sorted(collect_log_ranges([*files, *self._releases.list_ranges()]).items()):
             tick = max(end_tick for _, end_tick in ranges)
-            if log[0] not in spec.slots_by_id and tick > self._copies.trimmed_ticks.get(log, MIN_TICK):
+            if tick > self._copies.trimmed_ticks.get(log, MIN_TICK):
                 trims[spec.find_slot_cell(log[0])].append(Trim(*log, tick))
         for cell, cell_trims in trims.items():
             reply = await self._call_cell(cell, RestoreRemovedLogs(cell_trims))
