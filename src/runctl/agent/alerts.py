@@ -58,6 +58,7 @@ class HeldAlerts:
         self._link = link
         self._on_alert = on_alert
         self._on_change = on_change
+        # Called with each alert that is no longer held: it has expired, or another acceptance has replaced it.
         self.on_expiry: Callable[[Alert], None] = lambda alert: None
         self._path = directory / FILE_NAME
         self._alert_added = Signal()
@@ -78,15 +79,18 @@ class HeldAlerts:
             return alert
         if alert.is_provisional and (held := next((other for other in self._alerts if other.key == alert.key), None)):
             return held
-        self._alerts = [
-            *(other for other in self._alerts if not (other.is_provisional and other.key == alert.key)),
-            alert,
-        ]
+        replaced = [other for other in self._alerts if other.is_provisional and other.key == alert.key]
+        self._alerts = [*(other for other in self._alerts if other not in replaced), alert]
         self._alert_added.notify()
         self._save_requested.notify()
         self._on_change()
         self._on_alert(alert)
+        for other in replaced:
+            self.on_expiry(other)
         return alert
+
+    def list_alerts(self) -> list[Alert]:
+        return list(self._alerts)
 
     def list_windows(self) -> list[Window]:
         return [alert.build_window() for alert in self._alerts]

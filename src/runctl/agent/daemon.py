@@ -18,7 +18,7 @@ from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.failure_log import FailureLog
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import CLIENT_CONFIG_FILE, AgentSettings
-from runctl.agent.monitor_protocol import Launch, ProcessIdentity, list_socket_addresses
+from runctl.agent.monitor_protocol import ActiveDump, Launch, ProcessIdentity, list_socket_addresses
 from runctl.agent.output import get_output_path, read_output
 from runctl.agent.ports import PortAllocator
 from runctl.agent.reboot import RebootCommand
@@ -124,8 +124,6 @@ class Agent:
         await self._check_startup(is_restart=bool(adopted or late_queries))
         # Adopted replicas run until a controller says otherwise. Others wait for one, because they may have moved.
         self._replicas = [status.identity for status in adopted if status.identity.replica]
-        for dump in filter(None, (status.dump for status in adopted)):
-            self._dumps.adopt_dump(dump)
         router = Router()
         router.add(ReadOutput, self._read_output)
         router.add(GetCachedSpec, self._get_cached_spec)
@@ -148,6 +146,7 @@ class Agent:
         with contextlib.closing(await context.network.listen(context.node.address, router)):
             async with asyncio.TaskGroup() as group:
                 self._supervisor = Supervisor(supervision, group, adopted)
+                self._adopt_dump([status.dump for status in adopted if status.dump])
                 write_cache = self._cache.run(choose_cache_write_delay(context.spec, context.node.server.name))
                 loops = [self._follow_spec(), self._link.run(), self._relay.run(), self._send_reports(), write_cache]
                 loops.append(
@@ -218,12 +217,20 @@ class Agent:
         self._dumps.observe_schedule(update.schedule, update.present_tick, time.monotonic())
         self._supervisor.announce_dump()
 
+    def _adopt_dump(self, monitor_dumps: list[ActiveDump]) -> None:
+        """Without the control plane nothing repeats an alert, and a process that restarts must be told of it again."""
+        active_dumps = [dump for dump in monitor_dumps if dump.end_time > time.monotonic()]
+        dump = max(active_dumps, key=lambda dump: dump.end_time, default=None)
+        self._dumps.restore_state(dump, self._relay.alerts.list_alerts())
+        if dump and dump.last_alert:
+            self._relay.alerts.add_alert(dump.last_alert)
+
     def _observe_alert(self, alert: Alert) -> None:
-        self._dumps.observe_alert(alert.build_window(), time.monotonic())
+        self._dumps.observe_alert(alert, time.monotonic())
         self._supervisor.announce_dump()
 
     def _forget_alert(self, alert: Alert) -> None:
-        self._dumps.forget_alert(alert.build_window())
+        self._dumps.forget_alert(alert)
         self._supervisor.announce_dump()
 
     def _accept_spec_version(self, _: Connection, version: SpecVersion) -> None:

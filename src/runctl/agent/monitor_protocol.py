@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from runctl.model.control import ProcessTarget
+from runctl.model.control import Alert, ProcessTarget
 from runctl.model.identifiers import Address, CellId, NodeKind
 from runctl.model.processes import DesiredRunState, ReplicaRecord
 from runctl.model.spec import FIRST_CELL
@@ -46,6 +46,9 @@ class ActiveDump(Struct, frozen=True):
     stop_tick: Tick
     # When the detector reaches `stop_tick`, on this server's monotonic clock.
     end_time: float
+    # For the next agent: the highest schedule version seen, and the held alert that ends last, which a disk may lack.
+    schedule_version: int = 0
+    last_alert: Alert | None = None
 
 
 class Launch(Struct, tag=True, kw_only=True):

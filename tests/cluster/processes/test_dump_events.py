@@ -5,6 +5,9 @@ import os
 import signal
 import time
 
+import pytest
+
+from runctl.agent.alerts import FILE_NAME
 from runctl.agent.output import get_output_path
 from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import list_process_targets
@@ -102,3 +105,51 @@ def test_cancelled_drill_that_was_extended_ends_and_hides_no_later_dump(start_cl
     wait_until(lambda: list_events() == ["dump_start", "dump_end"])
     cluster.client.send_alert()
     wait_until(lambda: list_events() == ["dump_start", "dump_end", "dump_start"])
+
+
+def start_surface_pulser(start_cluster, events_path, duration_s):
+    """Return the cluster, the pulser's server, and a function that returns the pulser's events."""
+    events_path.touch()
+    pulser = build_shell_process("pulser", f"exec cat <&4 >> {events_path}", placement={"site": "surface"})
+    cluster = start_cluster("small", {"processes": [pulser], "dump.duration_s": duration_s, "dump.pretrigger_s": 0})
+    server = wait_for_replicas(cluster)["pulser-0"].server
+    return cluster, server, lambda: [json.loads(line) for line in events_path.read_text().splitlines()]
+
+
+def restart_agent(cluster, server):
+    cluster.inject_fault("kill", f"process/agent-{server}")
+    output_path = get_output_path(cluster.get_server_directory(server), f"agent-{server}")
+    wait_until(lambda: output_path.exists() and "adopting pulser-0" in output_path.read_text())
+
+
+@pytest.mark.parametrize("is_alert_file_lost", [False, True])
+def test_restarted_agent_keeps_an_extension_that_etcd_lacks(start_cluster, tmp_path, is_alert_file_lost):
+    cluster, server, list_events = start_surface_pulser(start_cluster, tmp_path / "events", duration_s=15)
+    first = send_numbered_alert(cluster.client)
+    wait_until(list_events)
+    cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.ETCD))
+    second = cluster.client.send_alert("extension")
+    assert second.stop_tick > first.stop_tick
+    directory = cluster.get_server_directory(server)
+    (alerts_path,) = wait_until(
+        lambda: [path for path in directory.rglob(FILE_NAME) if "extension" in path.read_text()]
+    )
+    if is_alert_file_lost:
+        alerts_path.unlink()
+    restart_agent(cluster, server)
+    wait_until(lambda: len(list_events()) > 1, timeout_s=60)
+    assert [event["event"] for event in list_events()] == ["dump_start", "dump_end"]
+    assert int(list_events()[1]["stop_tick"]) >= second.stop_tick
+
+
+def test_restarted_agent_that_missed_the_cancellation_of_a_drill_hides_no_later_dump(start_cluster, tmp_path):
+    cluster, server, list_events = start_surface_pulser(start_cluster, tmp_path / "events", duration_s=300)
+    number = send_numbered_alert(cluster.client, is_drill=True).number
+    wait_until(list_events)
+    cluster.inject_fault("pause", f"process/agent-{server}")
+    cluster.client.cancel_drill(number)
+    wait_until(lambda: cluster.client.get_dump_record(number).is_settled)
+    restart_agent(cluster, server)
+    wait_until(lambda: [event["event"] for event in list_events()] == ["dump_start", "dump_end"])
+    cluster.client.send_alert()
+    wait_until(lambda: [event["event"] for event in list_events()] == ["dump_start", "dump_end", "dump_start"])

@@ -1,10 +1,15 @@
 """The dump events that follow from schedules and alerts. The monotonic clock reads 0 at detector time 1,000 s."""
 
 import json
+from unittest.mock import Mock
 
+from msgspec.structs import replace
+
+from runctl.agent.alerts import HeldAlerts
 from runctl.agent.dump_announcer import DumpAnnouncer
 from runctl.agent.dumps import DumpTracker
 from runctl.agent.monitor_protocol import ActiveDump
+from runctl.model.control import Alert
 from runctl.model.identifiers import Stream
 from runctl.model.schedule import Schedule, Window
 from runctl.model.ticks import to_ticks
@@ -17,15 +22,19 @@ def build_window(accepted_s, stop_s):
     )
 
 
-def list_events(inputs_by_time, adopted=None):
+def build_alert(window, is_drill=False):
+    ticks = {name: getattr(window, name) for name in ("start_tick", "stop_tick", "accepted_tick")}
+    return Alert(id="alert", source="test", is_drill=is_drill, trigger_tick=window.accepted_tick, **ticks)
+
+
+def list_events(inputs_by_time, adopted=None, held_alerts=()):
     tracker, announcer, events = DumpTracker(), DumpAnnouncer(), []
-    if adopted:
-        tracker.adopt_dump(adopted)
+    tracker.restore_state(adopted, held_alerts)
     for now in range(300):
         if isinstance(item := inputs_by_time.get(now), Schedule):
             tracker.observe_schedule(item, to_ticks(1000 + now), now)
         elif item:
-            tracker.observe_alert(item, now)
+            tracker.observe_alert(build_alert(item), now)
         if line := announcer.build_event(tracker.find_active_dump(now), now):
             events.append((now, json.loads(line)["event"]))
     return events
@@ -49,9 +58,11 @@ def test_a_window_from_a_clock_that_was_a_day_ahead_does_not_prolong_the_dump():
 
 def test_a_restarted_agent_keeps_the_dump_of_its_monitors_until_a_schedule_corrects_it():
     adopted = ActiveDump(to_ticks(995), to_ticks(1100), end_time=100)
-    assert list_events({5: Schedule()}, adopted) == [(0, "dump_start"), (100, "dump_end")]
+    held_alerts = [build_alert(build_window(1000, 1100), is_drill=True)]
+    assert list_events({}, adopted) == [(0, "dump_start"), (100, "dump_end")]
+    assert list_events({5: Schedule()}, adopted, held_alerts) == [(0, "dump_start"), (100, "dump_end")]
     cancelled = Schedule(windows=(build_window(1000, 1010),))
-    assert list_events({10: cancelled}, adopted) == [(0, "dump_start"), (10, "dump_end")]
+    assert list_events({10: cancelled}, adopted, held_alerts) == [(0, "dump_start"), (10, "dump_end")]
 
 
 def test_a_drill_whose_cancellation_was_missed_ends_with_the_next_schedule():
@@ -62,3 +73,34 @@ def test_a_drill_whose_cancellation_was_missed_ends_with_the_next_schedule():
 def test_a_schedule_without_a_held_alert_does_not_end_its_dump():
     inputs = {0: build_window(1000, 1100), 1: Schedule(windows=(build_window(1000, 1100),)), 20: Schedule()}
     assert list_events(inputs) == [(0, "dump_start"), (100, "dump_end")]
+
+
+def test_a_restarted_agent_keeps_an_extension_that_the_schedule_lacks():
+    first, second = build_window(990, 1090), build_window(1000, 1100)
+    adopted = ActiveDump(first.start_tick, second.stop_tick, end_time=100)
+    events = list_events({5: Schedule(windows=(first,))}, adopted, [build_alert(first), build_alert(second)])
+    assert events == [(0, "dump_start"), (100, "dump_end")]
+
+
+def test_only_a_schedule_as_new_as_that_of_the_previous_agent_ends_the_adopted_dump():
+    previous = DumpTracker()
+    previous.observe_schedule(Schedule(version=7, windows=(build_window(1000, 1100),)), to_ticks(1000), 0)
+    inputs = {5: Schedule(version=6), 20: Schedule(version=9)}
+    assert list_events(inputs, previous.find_active_dump(0)) == [(0, "dump_start"), (20, "dump_end")]
+
+
+def test_without_a_dump_in_the_monitors_only_a_real_held_alert_is_restored():
+    window = build_window(1000, 1100)
+    assert list_events({5: Schedule()}, None, [build_alert(window)]) == [(5, "dump_start"), (100, "dump_end")]
+    assert list_events({5: Schedule()}, None, [build_alert(window, is_drill=True)]) == []
+
+
+def test_a_replaced_provisional_acceptance_does_not_outlast_the_cancelled_drill(tmp_path):
+    tracker = DumpTracker()
+    held_alerts = HeldAlerts(tmp_path, Mock(), lambda alert: tracker.observe_alert(alert, 0), lambda: None)
+    held_alerts.on_expiry = tracker.forget_alert
+    held_alerts.add_alert(replace(build_alert(build_window(1000, 1100), is_drill=True), is_provisional=True))
+    held_alerts.add_alert(build_alert(build_window(1001, 1101), is_drill=True))
+    assert tracker.find_active_dump(0).stop_tick == to_ticks(1101)
+    tracker.observe_schedule(Schedule(windows=(build_window(1001, 1010),)), to_ticks(1010), 10)
+    assert tracker.find_active_dump(10) is None
