@@ -7,6 +7,7 @@ state inside `commit_command`, and takes every later step inside `complete_comma
 
 import asyncio
 import base64
+import contextlib
 import hashlib
 import random
 import time
@@ -49,6 +50,10 @@ SLOW_COMMAND_TIMEOUT_S = 30.0
 # Stored as the result of an abandoned request, so that no delayed attempt of it can commit.
 _ABANDONED_RECORD = CommandRecord(fingerprint="abandoned", response="")
 _ABANDONED_MESSAGE = "the command was abandoned before a controller began it; use a new request ID"
+# Stored under an ID that derives from a request's, once the writers have confirmed the window that it opened.
+_CONFIRMED_RECORD = CommandRecord(fingerprint="confirmed", response="")
+# A command must succeed even if etcd fails right after its transaction, so it waits only this long for that record.
+_CONFIRMATION_COMMIT_TIMEOUT_S = 0.5
 # The names of all files of a large release could otherwise exceed the limit of a transaction.
 _MAX_UNCOMPRESSED_LENGTH = 2**16
 
@@ -168,6 +173,23 @@ async def complete_command(
     if not record or not record.is_finished:
         raise OutcomeUnknownError(cause)
     return _decode_result(record, record.final_response, response_type)
+
+
+async def confirm_command(
+    context: ApiContext, request: CommandRequest, subject: str, confirm: Callable[[], Awaitable[None]]
+) -> None:
+    """Call `confirm`, and raise its OutcomeUnknownError only if no attempt of `request` has had `subject` confirmed."""
+    key_part = _digest_request_id(f"confirmed/{subject}/{request.request_id}")
+    try:
+        await confirm()
+    except OutcomeUnknownError:
+        with contextlib.suppress(StoreUnavailableError):
+            if (await context.read_record(COMMANDS, key_part))[0] == _CONFIRMED_RECORD:
+                return
+        raise
+    compares = {COMMANDS.build_key(key_part): ABSENT_REVISION}
+    transaction = Transaction(compares, _build_result_puts(key_part, "confirmed", _CONFIRMED_RECORD))
+    await context.store.commit(transaction, _CONFIRMATION_COMMIT_TIMEOUT_S)
 
 
 async def abandon_command(context: ApiContext, principal: Principal, request_id: str) -> bool:

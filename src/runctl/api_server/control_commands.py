@@ -1,13 +1,14 @@
 """Commands that change the control record."""
 
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Any
 
 from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
 from runctl.api_server.alert_dispatch import AlertDispatcher
-from runctl.api_server.commands import Decision, ResponseT, commit_command
+from runctl.api_server.commands import Decision, ResponseT, commit_command, confirm_command
 from runctl.api_server.context import ApiContext
 from runctl.api_server.health_reports import fetch_health_report
 from runctl.api_server.locks import check_control_lock
@@ -59,7 +60,7 @@ async def commit_control_command(
     """Apply a command once. It gets conditions if `needs_health`.
 
     `resolve_target` checks the names in the request, and returns the partitions whose control locks the command needs.
-    A command that opens a window returns only when the writers have confirmed it, and so does each of its retries.
+    A command that opens a window returns only when the writers have confirmed it to this attempt or an earlier one.
     """
 
     async def decide_change() -> Decision[StoredResult]:
@@ -89,7 +90,9 @@ async def commit_control_command(
     stored = await commit_command(context, principal, kind, request, StoredResult, decide_change)
     if stored.refusal is not None:
         raise CommandRefusedError(stored.refusal)
-    await confirm_opened_windows(context.get_service(WindowDelivery), stored)
+    if stored.opened_slots:
+        confirm = partial(confirm_opened_windows, context.get_service(WindowDelivery), stored)
+        await confirm_command(context, request, f"schedule-{stored.schedule_version}", confirm)
     return response_type.model_validate(stored.response)
 
 

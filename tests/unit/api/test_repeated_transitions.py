@@ -76,6 +76,34 @@ def test_repeated_next_does_not_return_the_run_of_another_command(api, client):
         api.create_client(failover_timeout_s=0).next_run(request_id="next")
 
 
+@pytest.mark.parametrize("wait", [True, False])
+@pytest.mark.parametrize(
+    "withdraw_run",
+    [lambda client: client.clear_queue(queue_digest="q1"), lambda client: client.scrap_partition(wait=False)],
+    ids=["clear", "scrap"],
+)
+def test_next_whose_following_run_was_withdrawn_has_failed(api, client, withdraw_run, wait):
+    stop_for_pulser_run(api)
+    finish_transition(api, transitions.apply_due_transitions, "main", list)
+    finish_transition(api, transitions.finish_configuring, "main", ["process dqm-0: no pulser"])
+    repeating_client = api.create_client(failover_timeout_s=0)
+    with pytest.raises(OutcomeUnknownError, match="no pulser"):
+        repeating_client.next_run(request_id="next", wait=wait)
+    withdraw_run(client)
+    with pytest.raises(CommandFailedError, match="withdrew the following run"):
+        repeating_client.next_run(request_id="next", wait=wait)
+
+
+def test_repeated_next_with_a_configure_needs_no_second_confirmation(api, client):
+    stop_for_pulser_run(api)
+    finish_transition(api, transitions.apply_due_transitions, "main", list)
+    finish_transition(api, transitions.finish_configuring, "main", [])
+    finish_transition(api, transitions.apply_due_transitions, "main", list)
+    first = client.next_run(request_id="next", wait=False)
+    api.held_slots.remove(3)
+    assert api.create_client(failover_timeout_s=0).next_run(request_id="next", wait=False) == first
+
+
 def test_next_with_a_configure_succeeds_only_when_the_writers_confirm_the_run(api, client):
     stop_for_pulser_run(api)
     finish_transition(api, transitions.apply_due_transitions, "main", list)

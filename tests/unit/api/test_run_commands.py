@@ -99,6 +99,18 @@ def test_resume_does_not_ask_a_controller(api):
     assert api.client.list_partitions()[0].state == "running"
 
 
+def test_repeated_start_needs_no_writer_once_its_window_was_confirmed(api):
+    store_configured_partition(api)
+    client = api.create_client(failover_timeout_s=0)
+    api.held_slots.remove(3)
+    with pytest.raises(OutcomeUnknownError, match="no writer of slots 3 "):
+        client.start_run(request_id="start", wait=False)
+    api.held_slots.append(3)
+    first = client.start_run(request_id="start", wait=False)
+    api.held_slots.remove(3)
+    assert client.start_run(request_id="start", wait=False) == first
+
+
 def test_repeated_start_needs_no_writer_once_its_run_is_settled(api):
     store_configured_partition(api)
     first = api.client.start_run(request_id="start", wait=False)

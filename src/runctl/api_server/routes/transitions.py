@@ -36,7 +36,7 @@ from runctl.api.schemas.runs import (
 from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import resolve_partition
 from runctl.api_server.auth import Operator, Viewer
-from runctl.api_server.commands import ResponseT, complete_command, derive_second_request_id
+from runctl.api_server.commands import ResponseT, complete_command, confirm_command, derive_second_request_id
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import (
     WINDOW_CONFIRMATION_TIMEOUT_S,
@@ -210,7 +210,7 @@ async def start_next_run(
 
     outcome = await _change_run(context, principal, "next", request, apply_next, needs_health=True)
     if outcome.run.state is RunState.STOPPING:
-        complete = partial(_wait_for_pending_start, context, outcome, wait)
+        complete = partial(_wait_for_pending_start, context, request, outcome, wait)
         return await complete_command(context, request, RunResult, complete, attrgetter("is_finished"))
     return RunResult(**dict(outcome.run), is_finished=wait and await _wait_for_run(context, outcome))
 
@@ -288,7 +288,9 @@ def _describe_settings(settings: RunSettings) -> dict[str, Any]:
     return {name: getattr(settings, name) for name in RunSettings.__struct_fields__}
 
 
-async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome, wait: bool) -> RunResult:
+async def _wait_for_pending_start(
+    context: ApiContext, request: NextRunRequest, stop: _RunOutcome, wait: bool
+) -> RunResult:
     name = stop.run.partition
 
     def is_decided(control: ControlRecord) -> bool:
@@ -300,7 +302,8 @@ async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome, wait: 
         async with asyncio.timeout(None if wait else WINDOW_CONFIRMATION_TIMEOUT_S):
             if await _wait_for_run(context, stop):
                 await wait_for_transition(context, name, is_decided)
-    control = get_mirrored_control(context)
+    # The mirror can be older than the command, and would then show no pending start either.
+    control = (await context.read_record(CONTROL))[0] or ControlRecord()
     partition = control.get_partition(name)
     for number in range(stop.run.number + 1, control.last_run_number + 1):
         run, _ = await context.read_record(RUNS, number)
@@ -314,9 +317,12 @@ async def _wait_for_pending_start(context: ApiContext, stop: _RunOutcome, wait: 
         # The controller has opened this run, and can fail before it tells the writers.
         slots = list_opened_slots(context.spec, ControlRecord(), replace(control, runs={run.number: run}))
         opened = StoredResult(opened_slots=format_slots(slots), schedule_version=control.schedule_version)
-        await confirm_opened_windows(context.get_service(WindowDelivery), opened)
+        confirm = partial(confirm_opened_windows, context.get_service(WindowDelivery), opened)
+        await confirm_command(context, request, f"run-{number}", confirm)
         start = _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
         return RunResult(**dict(start.run), is_finished=wait and await _wait_for_run(context, start))
+    if not partition.is_start_pending and partition.last_run_number <= stop.run.number:
+        raise CommandFailedError(f"it only ends run {stop.run.number}: another command withdrew the following run")
     cause = partition.configure_failure or "see `runctl get partitions`"
     raise OutcomeUnknownError(f"the end of run {stop.run.number} is recorded, but no run has followed it yet: {cause}")
 
