@@ -92,7 +92,7 @@ class Surface:
         self.losses = ArchiveLossRecorder(store, self.catalogue, pool, self.reconciler, work, mirror)
         self.assigner = TaskAssigner(pool, term=1)
         self.health = ArchiveHealth(store, membership, cells, pool, self.reconciler)
-        lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work)
+        lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work, self.reconciler.earlier_files)
         lookup.add_handlers(self.router)
         ReleaseService(
             store, membership, cells, clock, lookup, self.losses, lambda: self.has_unrecorded_alert

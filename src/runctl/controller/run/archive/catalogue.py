@@ -90,6 +90,17 @@ class Catalogue:
                 next_tick = min(next_tick, file_range.start_tick)
         return None, next_tick
 
+    def list_stored_files(self, stream: Stream, start_tick: Tick, end_tick: Tick) -> list[ArchiveFile]:
+        """Return the stored files that end after `start_tick`, up to the first that lies wholly beyond `end_tick`."""
+        first_index, files = bisect_left(self._names_by_end_tick, (start_tick + 1, "")), []
+        for index in range(first_index, len(self._names_by_end_tick)):
+            file = self.files[self._names_by_end_tick[index][1]]
+            if file.stream is stream and file.state is FileState.STORED:
+                if all(part.start_tick >= end_tick for part in file.ranges):
+                    break
+                files.append(file)
+        return files
+
     def list_overlapping_files(self, file: ArchiveFile) -> list[ArchiveFile]:
         """Return the stored files that hold some tick of `file`."""
         parts = [(part, set(expand_slots(part.slot_ranges))) for part in file.ranges]

@@ -15,16 +15,17 @@ from msgspec.structs import replace
 from runctl.controller.archive_planning import collect_log_ranges
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.earlier_files import EarlierFiles
 from runctl.controller.run.archive.release_logs import ReleaseLogs
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.etcd.process_tables import RESTART
-from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
+from runctl.model.archive import ArchiveFile, FileState, clip_file_ranges, iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.formatting import format_count
-from runctl.model.ticks import MIN_TICK, Tick, clip_ranges, subtract_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, subtract_ranges
 from runctl.protocol.archive import CopyState, FileCopy, StreamRanges
 
 # For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
@@ -48,6 +49,7 @@ class CopyReconciler:
     def __post_init__(self) -> None:
         self.trimmed_ticks: dict[LogId, Tick] = {}
         self.releases = ReleaseLogs(self._pool)
+        self.earlier_files = EarlierFiles(self._catalogue, self.releases)
         # False while a cell has not confirmed that etcd has all its trims, which a rollback would have lowered.
         self.are_trims_known = False
         # Whether every cell has also confirmed that all its untrimmed ticks have a readable copy.
@@ -198,8 +200,7 @@ class CopyReconciler:
             self._catalogue.unsettled_names.add(name)
             return
         others = self._catalogue.list_overlapping_files(file)
-        released = self.releases.list_ranges() if may_be_released else []
-        uncovered = list(_iterate_uncovered_ranges(file, [*filterfalse(self.has_no_usable_copy, others), *released]))
+        uncovered = self._list_uncovered_ranges(file, others, may_be_released)
         has_own_trimmed_ticks = any(
             part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK) for part in uncovered
         )
@@ -218,6 +219,25 @@ class CopyReconciler:
         # A published file stays, because the other files may have gap records where it has fragments.
         for view in holders if is_staged and not may_be_needed else ():
             view.add_order(view.delete_names, name)
+
+    def _list_uncovered_ranges(
+        self, file: ArchiveFile, others: list[ArchiveFile], may_be_released: bool
+    ) -> list[LogRange]:
+        usable = list(filterfalse(self.has_no_usable_copy, others))
+        released = self.releases.list_ranges() if may_be_released else []
+        # The `not_requested` records with which a new installation's file begins replace no data.
+        data = StreamRanges(file.stream, clip_file_ranges(file.ranges, file.start_tick, file.stop_tick))
+        other_data = [
+            StreamRanges(other.stream, clip_file_ranges(other.ranges, other.start_tick, MAX_TICK))
+            for other in usable
+            if other.start_tick < other.stop_tick
+        ]
+        if may_be_released:
+            other_data += self.releases.list_data_ranges(file.stream, file.start_tick, file.stop_tick)
+        # One log can end in such records within `data`, so a replaced file may be covered only in part.
+        data_ranges = list(iterate_log_ranges(data.stream, data.ranges))
+        is_unique = list(_iterate_uncovered_ranges(data, other_data)) == data_ranges
+        return [*_iterate_uncovered_ranges(file, [*usable, *released]), *(data_ranges if is_unique else ())]
 
     def _is_awaiting_release_logs(self) -> bool:
         return any(
@@ -346,7 +366,9 @@ class CopyReconciler:
         self.trimmed_ticks[parse_log_key(TRIMS, key)] = tick or MIN_TICK
 
 
-def _iterate_uncovered_ranges(file: ArchiveFile, others: Iterable[ArchiveFile | StreamRanges]) -> Iterator[LogRange]:
+def _iterate_uncovered_ranges(
+    file: ArchiveFile | StreamRanges, others: Iterable[ArchiveFile | StreamRanges]
+) -> Iterator[LogRange]:
     covered = collect_log_ranges(others)
     for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
         for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ())):

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from runctl.controller.archive_planning import Span, list_overlapping_spans
 from runctl.controller.run.archive.archivers import ArchiverPool
 from runctl.controller.run.archive.catalogue import Catalogue
+from runctl.controller.run.archive.earlier_files import EarlierFiles
 from runctl.controller.run.archive.losses import ArchiveLossRecorder
 from runctl.controller.span_history import SpanHistory
 from runctl.controller.work_queue import WorkPriority, WorkQueue
@@ -35,6 +36,7 @@ class FileLookup:
     _pool: ArchiverPool
     _losses: ArchiveLossRecorder
     _work: WorkQueue
+    _earlier_files: EarlierFiles
     _is_catalogue_complete: Callable[[], bool] = lambda: True
 
     def add_handlers(self, router: Router) -> None:
@@ -44,6 +46,8 @@ class FileLookup:
     async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
         await self.catalogue.loaded.wait()
         file, next_tick = self.catalogue.locate_tick(request.slot, request.stream, request.tick)
+        if file:
+            file, next_tick = self._earlier_files.locate_tick(file, request.slot, request.tick)
         next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick)
         undecided_tick = self._losses.find_undecided_tick(request.slot, request.stream, request.tick)
         return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss, undecided_tick)

@@ -100,7 +100,13 @@ class ArchiveReconciler:
             cells.call_cell,
         )
         lookup = FileLookup(
-            self._catalogue, self._history, self._pool, self._losses, self._work, lambda: recovery.is_catalogue_complete
+            self._catalogue,
+            self._history,
+            self._pool,
+            self._losses,
+            self._work,
+            self.copies.earlier_files,
+            lambda: recovery.is_catalogue_complete,
         )
         lookup.add_handlers(self._router)
         ReleaseService(

@@ -213,7 +213,7 @@ class ArchiveRecovery:
                 self._losses_by_file[file.name] = file_losses or []
             await asyncio.sleep(0)
         losses = [loss for losses in self._losses_by_file.values() for loss in losses]
-        released = expand_losses([loss for file in self._releases.logged_files.values() for loss in file.losses])
+        released = [loss for file in self._releases.logged_files.values() for loss in self._list_logged_losses(file)]
         losses += [
             loss
             for loss in released
@@ -227,9 +227,12 @@ class ArchiveRecovery:
             holders = [view for view in self._pool.list_holders(file) if view.is_current]
             losses = await self._read_file_losses(file, holders)
         else:
-            losses = list(expand_losses(self._releases.logged_files.get(file.name, file).losses))
+            losses = self._list_logged_losses(self._releases.logged_files.get(file.name, file))
         await self._index_losses(losses or [])
         return losses is not None
+
+    def _list_logged_losses(self, file: ArchiveFile) -> list[LogGap]:
+        return self._copies.earlier_files.remove_disproved_gaps(file, expand_losses(file.losses)) if file.losses else []
 
     async def _index_losses(self, gaps: list[LogGap]) -> None:
         skipped = [row for row in gaps if not row.gap.reason.is_loss]
@@ -246,7 +249,8 @@ class ArchiveRecovery:
         request = ReadFileLosses(file.name)
         for view in sorted(holders, key=lambda view: (not view.is_current, view.is_slow)):
             with contextlib.suppress(TransportError):
-                return (await self._membership.call_member(view.member.node.name, request, DISK_CALL_TIMEOUT_S)).losses
+                reply = await self._membership.call_member(view.member.node.name, request, DISK_CALL_TIMEOUT_S)
+                return self._copies.earlier_files.remove_disproved_gaps(file, reply.losses)
         return None
 
     async def _record_unlisted_ticks(self, ranges: list[LogRange]) -> None:

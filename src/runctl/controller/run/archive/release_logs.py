@@ -13,7 +13,7 @@ from runctl.model.archive import ArchiveFile, FileRange, build_file_ranges, clip
 from runctl.model.blocks import LogRange
 from runctl.model.identifiers import Stream
 from runctl.model.slot_ranges import SlotRanges
-from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, merge_ranges
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, TickSet, clip_ranges, merge_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.archive import StreamRanges
 from runctl.protocol.archive_history import ExtendReleaseLog, ReadReleaseLog
@@ -35,6 +35,9 @@ class ReleaseLogs:
         self.logged_files: dict[str, ArchiveFile] = {}
         self.vanished_files: dict[str, ArchiveFile] = {}
         self._ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
+        # The same without the `not_requested` records that precede each file's data, and an index that is built on use.
+        self._data_ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
+        self._data_ticks: dict[tuple[Stream, SlotRanges], TickSet] = {}
         # No released range counts beyond this tick, so a damaged `end_tick` cannot claim later data.
         self._confirmed_ticks: defaultdict[Stream, Tick] = defaultdict(lambda: MIN_TICK)
         # By archiver, the connection over which its log was read. One that reconnects may have another disk.
@@ -60,12 +63,18 @@ class ReleaseLogs:
                 ranges = _intersect_file_ranges(known, file) or max(known, file, key=_count_data_ranges).ranges
                 self.files[file.name] = replace(known, ranges=ranges)
                 self._ranges.clear()
+                self._data_ranges.clear()
                 for other in self.files.values():
                     self._add_ranges(other)
 
     def _add_ranges(self, file: ArchiveFile) -> None:
         for part in file.ranges:
             self._ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
+        for part in (
+            clip_file_ranges(file.ranges, file.start_tick, MAX_TICK) if file.start_tick < file.stop_tick else ()
+        ):
+            self._data_ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
+        self._data_ticks.clear()
 
     def clip_file(self, file: ArchiveFile) -> ArchiveFile:
         """Return the released `file` with only the ranges that may be trimmed. There may be none."""
@@ -78,6 +87,16 @@ class ReleaseLogs:
             StreamRanges(stream, (FileRange(*ticks, slot_ranges),))
             for (stream, slot_ranges), ranges in self._ranges.items()
             for ticks in clip_ranges(ranges, MIN_TICK, self._confirmed_ticks[stream])
+        ]
+
+    def list_data_ranges(self, stream: Stream, start_tick: Tick, end_tick: Tick) -> list[StreamRanges]:
+        """Return the released ranges in [start_tick, end_tick), each file's from its own `start_tick` on."""
+        self._data_ticks = self._data_ticks or {key: TickSet(ranges) for key, ranges in self._data_ranges.items()}
+        return [
+            StreamRanges(stream, (FileRange(*ticks, slot_ranges),))
+            for (other_stream, slot_ranges), data_ticks in self._data_ticks.items()
+            if other_stream is stream
+            for ticks in data_ticks.list_present_ranges(start_tick, min(end_tick, self._confirmed_ticks[stream]))
         ]
 
     async def read_logs(self) -> None:
