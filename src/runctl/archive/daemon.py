@@ -62,6 +62,11 @@ class Archiver:
                 except OSError as error:
                     # The copy stays in the inventory, and must not keep the other orders from freeing space.
                     self._record_error(f"cannot delete {name}: {error}")
+            for name in poll.rename_names:
+                try:
+                    await repository.rename_copy(name)
+                except OSError as error:
+                    self._record_error(f"cannot rename {name}: {error}")
             for file in poll.missing_files:
                 try:
                     await repository.restore_manifest(file)

@@ -17,7 +17,7 @@ import msgspec
 
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.manifests import correct_from_data_file, decode_manifest, encode_manifest, read_manifest
-from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges
+from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges, rename_by_content
 from runctl.model.gaps import GapReason, LogGap
 from runctl.node.files import sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy
@@ -160,6 +160,27 @@ class FileRepository:
                 # The file has its new name even if the sync fails.
                 self._set_copy(name, FileCopy(copy.file, new_state))
                 await asyncio.to_thread(sync_directory, self.directory)
+
+    async def rename_copy(self, name: str) -> None:
+        """Free `name` for another file. The data file has a manifest at every step."""
+        async with self._lock:
+            copy = self.copies.get(name)
+            if copy is None or copy.state is CopyState.STAGED:
+                return
+            file = rename_by_content(copy.file)
+            while await asyncio.to_thread(self._find_copy, file):
+                file = rename_by_content(file)
+            await asyncio.to_thread(self._write_manifest, file)
+            await asyncio.to_thread(os.rename, self.get_path(name, copy.state), self.get_path(file.name, copy.state))
+            logger.warning("renamed %s to %s, because another file has its name", name, file.name)
+            read_error = self.read_errors.get(name)
+            self._set_copy(name, None)
+            self.verified_modification_times.pop(name, None)
+            self._set_copy(file.name, FileCopy(file, copy.state))
+            if read_error:
+                self.set_read_error(file.name, read_error)
+            await asyncio.to_thread(sync_directory, self.directory)
+            await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
 
     async def record_check(self, copy: FileCopy, is_intact: bool, modification_time: int | None) -> None:
         """Record the result of a complete read of `copy`, which had `modification_time` before it."""

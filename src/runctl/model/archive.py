@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from enum import StrEnum
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.gaps import Gap, GapReason, LogGap
@@ -100,6 +101,11 @@ def build_archive_rebuild(trimmed_ticks: Mapping[LogId, Tick]) -> ArchiveRebuild
     return ArchiveRebuild(
         {stream: build_file_ranges(part for part in ranges if part.stream is stream) for stream in Stream}
     )
+
+
+def rename_by_content(file: ArchiveFile) -> ArchiveFile:
+    """Return `file` with a name that differs from that of any other content. Every holder derives the same one."""
+    return replace(file, name=f"{file.name.removesuffix('.hdf5')}_{file.sha256[:8]}.hdf5")
 
 
 def compress_losses(losses: Iterable[LogGap]) -> tuple[ArchiveLoss, ...]:

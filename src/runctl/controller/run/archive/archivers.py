@@ -50,6 +50,7 @@ class ArchiverView:
     publish_names: set[str] = field(default_factory=set)
     delete_names: set[str] = field(default_factory=set)
     release_names: set[str] = field(default_factory=set)
+    rename_names: set[str] = field(default_factory=set)
     # The copies that it is to check before another archiver's is deleted, and those that have passed that check.
     verify_names: set[str] = field(default_factory=set)
     verified_names: set[str] = field(default_factory=set)
@@ -101,7 +102,7 @@ class ArchiverView:
         self.order_added.notify()
 
     def add_order(self, names: set[str], name: str) -> None:
-        """Add `name` to `publish_names`, `delete_names` or `release_names`."""
+        """Add `name` to `publish_names`, `delete_names`, `release_names` or `rename_names`."""
         if self.is_current and name not in names:
             names.add(name)
             self.order_added.notify()
@@ -192,7 +193,7 @@ class ArchiverPool:
                 view.is_current, view.task, view.is_task_sent = False, None, True
                 for names in (view.publish_names, view.delete_names, view.release_names, view.missing_files):
                     names.clear()
-                view.verify_names, view.verified_names = set(), set()
+                view.verify_names, view.verified_names, view.rename_names = set(), set(), set()
                 self._unsettled_names.update(view.copies)
             await asyncio.sleep(SCAN_INTERVAL_S)
         del self.views[view.member.node.name]
@@ -212,6 +213,7 @@ class ArchiverPool:
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)
+            view.rename_names.difference_update(poll.rename_names)
             if poll.release_names:
                 view.logged_release_names, view.release_poll_count = None, view.release_poll_count + 1
             view.verified_names.update(view.verify_names.intersection(report.verified_names))
@@ -265,6 +267,7 @@ class ArchiverPool:
             publish_names=sorted(view.publish_names),
             delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],
             release_names=sorted(view.release_names)[:_MAX_NAMES_PER_POLL],
+            rename_names=sorted(view.rename_names)[:_MAX_NAMES_PER_POLL],
             verify_names=sorted(view.verify_names)[:_MAX_NAMES_PER_POLL],
             missing_files=list(itertools.islice(view.missing_files.values(), _MAX_NAMES_PER_POLL)),
         )

@@ -97,7 +97,8 @@ class CopyReconciler:
             elif holders:
                 await self._correct_sha256(self._catalogue.files[name], holders)
             holders = [view for view in holders if name in view.copies]
-            file = self._catalogue.files.get(name)
+            if file := self._catalogue.files.get(name):
+                holders = self._rename_other_files(file, holders)
             if file and file.state is FileState.STORED:
                 if self._reconcile_stored_file(file, holders) and not await self._withdraw_if_lost(file):
                     underreplicated_files.append(file)
@@ -152,11 +153,7 @@ class CopyReconciler:
     def _count_unevacuated_files(self, view: ArchiverView) -> int:
         """An inventory lists a copy that has decayed since its last scrub, so only a copy that was just read counts."""
         remaining, expected_count = self._list_remaining_views(), self._count_expected_copies()
-        files = (
-            self._catalogue.files.get(name, copy.file)
-            for name, copy in view.copies.items()
-            if name not in self._replaced_names
-        )
+        files = (self._get_entry(copy.file) for name, copy in view.copies.items() if name not in self._replaced_names)
         return sum(
             sum(other.has_intact_copy(file) and file.name in other.verified_names for other in remaining)
             < expected_count
@@ -187,7 +184,15 @@ class CopyReconciler:
         # A silent archiver may have gained a copy of any file since its last inventory.
         files = self._catalogue.files
         names = view.copies.keys() if view.is_current else view.copies.keys() | files.keys()
-        return sum(is_required(files.get(name) or view.copies[name].file) for name in names - self._replaced_names)
+        return sum(
+            is_required(self._get_entry(view.copies[name].file) if name in view.copies else files[name])
+            for name in names - self._replaced_names
+        )
+
+    def _get_entry(self, file: ArchiveFile) -> ArchiveFile:
+        """Return the catalogue's entry of a copy's `file`, or `file` if there is none, or only another file's."""
+        entry = self._catalogue.files.get(file.name, file)
+        return entry if entry.sha256 == file.sha256 or entry.ranges == file.ranges else file
 
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file
@@ -267,6 +272,20 @@ class CopyReconciler:
                 await self._catalogue.commit_files({file.name: replace(file, sha256=checked.sha256)})
                 return
 
+    def _rename_other_files(self, file: ArchiveFile, holders: list[ArchiverView]) -> list[ArchiverView]:
+        """Return the `holders` whose copy may be one of `file`. Installations of release 0.3.0 reused names."""
+        has_intact_copy, remaining = any(view.has_intact_copy(file) for view in holders), []
+        for view in holders:
+            copy = view.copies[file.name]
+            # With equal ranges, only a check of the data excludes a wrong SHA-256 in the manifest.
+            is_distinct = copy.file.ranges != file.ranges or (has_intact_copy and file.name in view.verified_names)
+            if copy.file.sha256 != file.sha256 and is_distinct and copy.state is not CopyState.STAGED:
+                view.add_order(view.rename_names, file.name)
+                self._catalogue.unsettled_names.add(file.name)
+            else:
+                remaining.append(view)
+        return remaining
+
     def _reconcile_stored_file(self, file: ArchiveFile, holders: list[ArchiverView]) -> bool:
         """Publish staged copies and delete needless ones. Return whether `file` needs another copy."""
         replica_count = self._membership.spec.replica_count
@@ -274,7 +293,7 @@ class CopyReconciler:
         current = sorted((view for view in intact if view.is_current), key=lambda view: view.member.node.name)
         staged = [view for view in holders if view.is_current and view.copies[file.name].state is CopyState.STAGED]
         if len(current) >= replica_count and sum(view.is_current for view in holders) > replica_count:
-            self._delete_surplus_copies(file.name, holders, _order_by_rack_diversity(current)[:replica_count])
+            self._delete_surplus_copies(file, holders, _order_by_rack_diversity(current)[:replica_count])
             return False
         is_evacuating = any(view.is_draining and self._is_leaving(view) for view in holders)
         # Only the data shows whether the catalogue or such a holder's manifest has the wrong SHA-256.
@@ -299,10 +318,19 @@ class CopyReconciler:
         staged_count = sum(_measure_silence(view) < tolerance_s for view in staged)
         return staged_count + sum(_is_expected_back(view, tolerance_s) for view in intact) < replica_count
 
-    def _delete_surplus_copies(self, name: str, holders: list[ArchiverView], kept: list[ArchiverView]) -> None:
-        """The kept copies are read first. The scrub may have last read them weeks ago, and they may have decayed."""
+    def _delete_surplus_copies(self, file: ArchiveFile, holders: list[ArchiverView], kept: list[ArchiverView]) -> None:
+        """The kept copies are read first. The scrub may have last read them weeks ago, and they may have decayed.
+
+        So is a published copy with another SHA-256, which then is either damaged or another file.
+        """
+        name = file.name
         self._catalogue.unsettled_names.add(name)
-        unverified = [view for view in kept if name not in view.verified_names]
+        mismatched = [
+            view
+            for view in holders
+            if view.is_current and view.has_intact_copy(view.copies[name].file) and not view.has_intact_copy(file)
+        ]
+        unverified = [view for view in [*kept, *mismatched] if name not in view.verified_names]
         for view in unverified:
             view.verify_names.add(name)
         for view in () if unverified else holders:

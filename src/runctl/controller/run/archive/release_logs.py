@@ -9,7 +9,14 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
-from runctl.model.archive import ArchiveFile, FileRange, build_file_ranges, clip_file_ranges, iterate_log_ranges
+from runctl.model.archive import (
+    ArchiveFile,
+    FileRange,
+    build_file_ranges,
+    clip_file_ranges,
+    iterate_log_ranges,
+    rename_by_content,
+)
 from runctl.model.blocks import LogRange
 from runctl.model.identifiers import Stream
 from runctl.model.slot_ranges import SlotRanges
@@ -57,7 +64,10 @@ class ReleaseLogs:
             if known is None:
                 self.files[file.name] = file
                 self._add_ranges(file)
-            elif known.sha256 == file.sha256 and known.ranges != file.ranges:
+            elif known.sha256 != file.sha256 and known.ranges != file.ranges:
+                # Another installation has released another file of this name.
+                self.add_files([rename_by_content(file)])
+            elif known.ranges != file.ranges:
                 logger.error("the release records of %s differ: %s and %s", file.name, known.ranges, file.ranges)
                 # If they share no tick, the damaged record is the one that omits its own data.
                 ranges = _intersect_file_ranges(known, file) or max(known, file, key=_count_data_ranges).ranges
