@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from runctl.etcd.shift_tables import COMMANDS, CommandRecord
 from runctl.etcd.store import Transaction
+from runctl.model.spec import FIRST_CELL
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.transport.errors import RefusedError
 from tests.simulation.scenario import run_script
@@ -15,8 +16,8 @@ from tests.simulation.test_lost_move_events import read_origin
 COMMAND_KEY = COMMANDS.build_key("move")
 
 
-def store_command(cluster, final_response=""):
-    record = CommandRecord("fingerprint", "{}", final_response)
+def store_command(cluster, final_response="", begun_by=()):
+    record = CommandRecord("fingerprint", "{}", final_response, begun_by=begun_by)
     cluster.store.apply_transaction(Transaction({}, {COMMAND_KEY: COMMANDS.encode(record)}))
 
 
@@ -64,11 +65,26 @@ def test_retry_of_an_applied_move_without_a_result_does_not_undo_a_move_back():
     run_script(play_script)
 
 
-def test_retry_of_an_applied_rebalance_without_a_result_does_not_undo_a_later_move():
+def test_retry_of_an_applied_rebalance_returns_its_moves_and_does_not_undo_a_later_move():
     async def play_script(cluster, operator):
         message = RebalanceSlots("operator", COMMAND_KEY)
+        await operator.controller.call(MoveSlots([0], None, "operator"))
         store_command(cluster)
-        await operator.controller.call(message)
+        first = await operator.controller.call(message)
+        assert first.moves
+        assert await operator.controller.call(message) == first
+        await operator.controller.call(MoveSlots([0], None, "operator"))
+        moved = read_origin(cluster)
+        assert await operator.controller.call(message) == first
+        assert read_origin(cluster) == moved
+
+    run_script(play_script)
+
+
+def test_retry_of_a_rebalance_that_another_controller_began_does_not_undo_a_later_move():
+    async def play_script(cluster, operator):
+        message = RebalanceSlots("operator", COMMAND_KEY)
+        store_command(cluster, begun_by=(f"cell {FIRST_CELL}",))
         await operator.controller.call(MoveSlots([0], None, "operator"))
         moved = read_origin(cluster)
         with pytest.raises(RefusedError, match="earlier attempt"):

@@ -18,6 +18,7 @@ from runctl.transport.errors import RefusedError
 
 # A loan takes about 1 s. The rolling restart waits 5 s for the whole move.
 LOAN_TIMEOUT_S = 3.0
+MAX_REBALANCE_RESULT_COUNT = 100
 
 
 class MoveService:
@@ -30,6 +31,8 @@ class MoveService:
         self._leases = leases
         # A retry must see the result of the request that it repeats.
         self._lock = asyncio.Lock()
+        # By command key, oldest first. The API server that asked can die before it has stored the reply.
+        self._rebalance_results: dict[str, SlotMoveList] = {}
         router.add(MoveSlots, self._move_slots)
         router.add(RebalanceSlots, self._rebalance_slots)
 
@@ -123,12 +126,19 @@ class MoveService:
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         async with self._lock:
             attempt = await begin_command(self._store.etcd, request.command_key, self._membership.cell)
+            if attempt.is_repeat and request.command_key in self._rebalance_results:
+                return self._rebalance_results[request.command_key]
             placement = self._plan_rebalance()
             if attempt.is_repeat and placement:
                 reason = "an earlier attempt has begun this rebalance, and a second one could undo a later move"
                 await record_command_failure(self._store, attempt, reason, may_have_effect=True)
                 raise RefusedError(reason)
-            return SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
+            result = SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
+            if request.command_key:
+                self._rebalance_results[request.command_key] = result
+                if len(self._rebalance_results) > MAX_REBALANCE_RESULT_COUNT:
+                    del self._rebalance_results[next(iter(self._rebalance_results))]
+            return result
 
     def _plan_rebalance(self) -> dict[SlotId, str]:
         """Move the slots on borrowed servers to the cell's own as far as they fit, and then balance those servers."""
