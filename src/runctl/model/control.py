@@ -89,6 +89,8 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     partition: str
     state: RunState
     settings: RunSettings
+    # That of the queued run that it was, or 0 if it was not queued. Releases up to 0.3.0 stored none.
+    queue_number: int | None = None
     # Those of its run type with its overrides, as the processes received them.
     parameters: dict[str, Any] = {}
     start_tick: Tick

@@ -463,6 +463,7 @@ def _open_run(
         partition=name,
         state=RunState.RUNNING,
         settings=_copy_settings(settings, RunSettings),
+        queue_number=settings.queue_number if isinstance(settings, QueuedRun) else 0,
         parameters=configuration.parameters if configuration else {},
         start_tick=start_tick,
         slot_groups=build_slot_groups(slot for slot in spec.slots if slot.module in modules),

@@ -67,10 +67,13 @@ def test_configure_whose_result_was_never_seen_does_not_return_that_of_another(a
         api.create_client(failover_timeout_s=0).configure_partition(run_type="pulser", request_id="failing")
 
 
-def test_repeated_next_does_not_return_the_run_of_another_command(api, client):
+@pytest.mark.parametrize("settings", [{}, {"run_type": "pulser", "duration_s": 600, "rolls_over": False}])
+def test_repeated_next_does_not_return_the_run_of_another_command(api, client, settings):
     stop_for_pulser_run(api)
     client.clear_queue(queue_digest="q1")
-    client.start_run(wait=False)
+    if settings:
+        configure_partition(api, "pulser")
+    client.start_run(wait=False, **settings)
     finish_transition(api)
     with pytest.raises(CommandFailedError, match="has started run 2 instead"):
         api.create_client(failover_timeout_s=0).next_run(request_id="next")

@@ -14,7 +14,7 @@ from runctl.etcd.keys import DIRECTIVES, LOANS
 from runctl.etcd.shift_tables import COMMANDS
 from runctl.model.identifiers import Address
 from runctl.model.ticks import to_ticks
-from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
+from runctl.runs.tables import ALERTS, CONTROL, RUNS, build_alert_key
 from tests.unit.agent.test_cache import open_cache
 
 UNIT_DIRECTORY = Path(__file__).parents[1]
@@ -58,3 +58,7 @@ def test_compressed_response_is_readable():
 def test_loan_without_the_added_fields_is_readable():
     loan = read_sample_record("loans_0.3.0.json", LOANS, LOANS.build_key())[0]
     assert list(loan.unplaced_slots) == [6] and not loan.blocked_slots and not loan.blocked_servers
+
+
+def test_run_keeps_queue_number():
+    assert read_sample_record("run_from_queue.json", RUNS, RUNS.build_key(2)).queue_number == 7

@@ -49,7 +49,7 @@ from runctl.api_server.control_commands import (
 from runctl.api_server.run_registry import read_numbered_record, read_snapshot
 from runctl.api_server.run_views import build_partition_info, build_run_info, count_missing_ticks
 from runctl.api_server.window_delivery import WindowDelivery
-from runctl.model.control import ControlRecord, PartitionState, RunSettings, RunState
+from runctl.model.control import ControlRecord, PartitionState, RunRecord, RunSettings, RunState
 from runctl.model.default_run_type import get_default_run_type
 from runctl.model.health import Condition, format_slots
 from runctl.model.identifiers import RunNumber
@@ -79,6 +79,7 @@ class _RunOutcome(ResponseModel):
     sequence: int
     # The settings of the run that starts once `run` has stopped and the partition is configured for them.
     pending_settings: dict[str, Any] | None = None
+    pending_queue_number: int | None = None
 
 
 class _StartOutcome(ResponseModel):
@@ -288,6 +289,13 @@ def _describe_settings(settings: RunSettings) -> dict[str, Any]:
     return {name: getattr(settings, name) for name in RunSettings.__struct_fields__}
 
 
+def _is_pending_run(stop: _RunOutcome, run: RunRecord) -> bool:
+    """Another command can start a run with the same settings, so they decide only if a queue number was not stored."""
+    if stop.pending_queue_number is not None and run.queue_number is not None:
+        return run.queue_number == stop.pending_queue_number
+    return stop.pending_settings in (None, _describe_settings(run.settings))
+
+
 async def _wait_for_pending_start(
     context: ApiContext, request: NextRunRequest, stop: _RunOutcome, wait: bool
 ) -> RunResult:
@@ -309,7 +317,7 @@ async def _wait_for_pending_start(
         run, _ = await context.read_record(RUNS, number)
         if run is None or run.partition != name:
             continue
-        if stop.pending_settings not in (None, _describe_settings(run.settings)):
+        if not _is_pending_run(stop, run):
             raise CommandFailedError(
                 f"it only ended run {stop.run.number}: another command withdrew the following run, and "
                 f"{run.settings.operator} has started run {number} instead"
@@ -385,6 +393,7 @@ def _build_run_outcome(change: ControlChange, name: str, number: RunNumber) -> _
         run=build_run_info(change.spec, change.control.runs[number]),
         sequence=partition.sequence,
         pending_settings=_describe_settings(pending_run) if pending_run else None,
+        pending_queue_number=pending_run.queue_number if pending_run else None,
     )
 
 
