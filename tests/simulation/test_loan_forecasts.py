@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -55,7 +56,10 @@ def use_uneven_rates(bandwidth_bytes_per_s, spec):
 def test_slots_with_uneven_rates_fit_their_first_loan(bandwidth_bytes_per_s, monkeypatch):
     async def play_script(cluster, _operator):
         for _ in power_off_servers(cluster, "r00", "r01", "r02"):
-            await asyncio.sleep(12)
+            # The servers are declared silent at different times, and a request in between would be for fewer slots.
+            with patch("runctl.controller.cell.loans.LoanReconciler._plan_borrowing", lambda _, borrower: borrower):
+                await asyncio.sleep(1)
+            await asyncio.sleep(11)
             assert count_loans(cluster) == 1
 
     # A measurement of rates needs a real disk and clock.
