@@ -37,9 +37,14 @@ async def leave_busiest_slot_to_a_slow_standby(world, outage):
     link.bytes_per_s = world.load.link_bytes_per_s
 
 
-@pytest.mark.parametrize("outage", [faults.pause_control_plane, faults.lose_store_quorum])
-def test_orphan_of_a_slow_standby_loses_nothing(outage):
-    record = record_dump(LOAD, partial(leave_busiest_slot_to_a_slow_standby, outage=outage))
+@pytest.mark.parametrize(
+    ("outage", "seed_increment"),
+    # With the last seed, the standby's round trips take 3 s, and three of its slots need the same few proxies.
+    [(faults.pause_control_plane, 0), (faults.lose_store_quorum, 0), (faults.pause_control_plane, 101)],
+)
+def test_orphan_of_a_slow_standby_loses_nothing(outage, seed_increment):
+    load = replace(LOAD, seed=LOAD.seed + seed_increment)
+    record = record_dump(load, partial(leave_busiest_slot_to_a_slow_standby, outage=outage))
     assert record.metrics.lost_s == {}
     assert record.metrics.min_ring_headroom_s > 0
 

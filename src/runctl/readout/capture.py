@@ -311,20 +311,22 @@ class SlotCapture:
     def get_priority(self, demand: Demand) -> Priority:
         return self._requests[demand.stream].get_priority(demand.start_tick, demand.end_tick)
 
-    def find_proxy_demand(self, present_tick: Tick, now: float) -> Demand | None:
+    def find_proxy_demand(self, present_tick: Tick, round_trip_ticks: int, now: float) -> Demand | None:
         self.merge_peer_reports()
         demands = [
             self._build_demand(writer, tick_range, present_tick)._replace(end_tick=tick_range[1])
             for writer in self.writers.values()
-            if (tick_range := self._find_proxy_range(writer, present_tick, now))
+            if (tick_range := self._find_proxy_range(writer, present_tick, round_trip_ticks, now))
         ]
         return min(demands, key=lambda demand: (not demand.is_urgent, demand.start_tick), default=None)
 
-    def _find_proxy_range(self, writer: LogWriter, present_tick: Tick, now: float) -> TickRange | None:
+    def _find_proxy_range(
+        self, writer: LogWriter, present_tick: Tick, round_trip_ticks: int, now: float
+    ) -> TickRange | None:
         """Return the oldest range that has no claim which is likely to be saved soon.
 
         A refusal of ticks that are about to leave the ring would come too late. So several proxies get those, and no
-        later ticks overtake them.
+        later ticks overtake them. That applies `round_trip_ticks` early, the delay until the next request.
         """
         stream, grid_ticks = writer.stream, self._grid_ticks
         newest_tick = floor_to_grid(present_tick - to_ticks(self.frontend_latency_s + STALL_TIMEOUT_S / 2), grid_ticks)
@@ -335,7 +337,7 @@ class SlotCapture:
         claims = [
             claim.tick_range for claim in self.proxy_claims if claim.stream is stream and now < claim.overdue_time
         ]
-        if is_expiring := unsaved[0][0] < self._get_expiring_tick(present_tick):
+        if is_expiring := unsaved[0][0] < self._get_expiring_tick(present_tick) + round_trip_ticks:
             if sum(start <= unsaved[0][0] < end for start, end in claims) >= EXPIRING_PROXY_COUNT:
                 return None
         else:

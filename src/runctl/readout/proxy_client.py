@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from runctl.model.identifiers import Address, SlotId
+from runctl.model.ticks import Tick, to_ticks
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -22,7 +23,7 @@ from runctl.readout.claims import Demand, ProxyClaim
 from runctl.readout.proxy_service import TRANSFER_TIMEOUT_S
 from runctl.readout.slots import CaptureSet
 from runctl.transport.connection import Connection, Router
-from runctl.transport.errors import TransportError
+from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
 
 # The backlog at which a controller would grant an auxiliary lease.
@@ -59,6 +60,8 @@ class ProxyClient:
         self._proxy_lists: dict[SlotId, ProxyList] = {}
         # Since when no other writer has preceded this one, by slot.
         self._leading_times: dict[SlotId, float] = {}
+        # What the latest refusal took, or any quicker reply since. It is seconds if this process's link is saturated.
+        self._round_trip_s = 0.0
 
     def close(self) -> None:
         self._peers.close()
@@ -80,21 +83,35 @@ class ProxyClient:
         return GetProxies(slot, self._context.node.name, self._context.node.server.name)
 
     def request_transfers(self) -> None:
-        """Call this periodically. The slot with the oldest ticks goes first."""
+        """Call this periodically. The oldest range of any slot goes first.
+
+        If one slot took the best proxies for all its ranges, another's oldest ticks would go to proxies that refuse.
+        Over a slow link, each refusal costs seconds of ring headroom.
+        """
         now, captures = self._loop.time(), self._slots.captures
         self._leading_times = {
             slot: self._leading_times.get(slot, now) for slot, capture in captures.items() if not capture.is_preceded
         }
         late_captures = [captures[slot] for slot in self._leading_times if self._needs_proxy(captures[slot], now)]
-        for capture in sorted(late_captures, key=lambda capture: capture.oldest_unsaved_tick):
-            present_tick = self._slots.scheduler.get_frontend(capture).get_present_tick()
-            for proxy, connection in self._iterate_free_proxies(capture.spec.slot, now):
-                if (demand := capture.find_proxy_demand(present_tick, now)) is None:
-                    break
-                claim = capture.add_proxy_claim(demand, now)
-                proxy.retry_time = math.inf
-                reply = connection.call(self._build_request(capture, demand), TRANSFER_TIMEOUT_S)
-                reply.add_done_callback(partial(self._finish_transfer, proxy, capture, claim, now))
+        demands = {capture: demand for capture in late_captures if (demand := self._find_demand(capture, now))}
+        while demands:
+            capture = min(demands, key=lambda capture: demands[capture].start_tick)
+            demand = demands.pop(capture)
+            if (free_proxy := next(self._iterate_free_proxies(capture.spec.slot, now), None)) is None:
+                continue
+            proxy, connection = free_proxy
+            claim = capture.add_proxy_claim(demand, now)
+            proxy.retry_time = math.inf
+            reply = connection.call(self._build_request(capture, demand), TRANSFER_TIMEOUT_S)
+            reply.add_done_callback(partial(self._finish_transfer, proxy, capture, claim, now))
+            if next_demand := self._find_demand(capture, now):
+                demands[capture] = next_demand
+
+    def _find_demand(self, capture: SlotCapture, now: float) -> Demand | None:
+        return capture.find_proxy_demand(self._get_present_tick(capture), to_ticks(self._round_trip_s), now)
+
+    def _get_present_tick(self, capture: SlotCapture) -> Tick:
+        return self._slots.scheduler.get_frontend(capture).get_present_tick()
 
     def _needs_proxy(self, capture: SlotCapture, now: float) -> bool:
         """Data that crashes its writers must not reach the proxies.
@@ -129,14 +146,25 @@ class ProxyClient:
             if connection and proxy.retry_time <= now:
                 yield proxy, connection
 
+    def _pause_reads(self, served: SlotCapture, now: float) -> None:
+        """A proxy has saved ticks of `served`. All slots share a slow process's link, so all the late ones pause."""
+        captures = [served] if served.is_blocked else []
+        if self._is_process_slow(now):
+            leading = filter(None, map(self._slots.captures.get, self._leading_times))
+            captures = [served, *(capture for capture in leading if self._needs_proxy(capture, now))]
+        for capture in captures:
+            capture.read_resume_time = now + READ_PAUSE_S + self._round_trip_s
+
     def _build_request(self, capture: SlotCapture, demand: Demand) -> TransferTicks:
+        # A refusal can be answered only after a round trip, so the headroom at that time decides.
+        urgent_tick = capture.get_urgent_tick(Tick(self._get_present_tick(capture) + to_ticks(self._round_trip_s)))
         return TransferTicks(
             *demand[:4],
             priority=capture.get_priority(demand),
             frontend=capture.spec.frontend,
             lease=capture.lease,
             addresses=self._slots.get_nodeset_addresses(capture.lease),
-            has_low_headroom=capture.has_low_headroom,
+            has_low_headroom=capture.oldest_unsaved_tick <= urgent_tick,
         )
 
     def _finish_transfer(
@@ -150,13 +178,14 @@ class ProxyClient:
         now = self._loop.time()
         capture.proxy_claims.remove(claim)
         result = None if reply.exception() else reply.result()
+        if isinstance(reply.exception(), RefusedError) or (result and now - start_time < self._round_trip_s):
+            self._round_trip_s = now - start_time
         if result and result.is_epoch_stale:
             self._slots.drop_stale_lease(capture.spec.slot, claim.epoch)
         if result and (result.extents or result.losses):
             self._slots.record_transfer(capture, claim.stream, result)
             proxy.retry_time, proxy.duration_s = now, now - start_time
-            if self._is_process_slow(now) or capture.is_blocked:
-                capture.read_resume_time = now + READ_PAUSE_S
+            self._pause_reads(capture, now)
         else:
             proxy.retry_time, proxy.duration_s = now + RETRY_DELAY_S, 2 * STALL_TIMEOUT_S + now - start_time
         self.request_transfers()
