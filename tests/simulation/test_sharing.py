@@ -157,9 +157,10 @@ def test_no_server_saves_more_slots_than_its_capacity():
     assert (record.count_peak_slots(), record.metrics.lost_s) == (2, {})
 
 
-def test_slots_that_a_server_gives_up_count_against_its_capacity_until_their_claims_are_saved():
-    """The links are saturated, so claims last long enough to overlap."""
-    load = replace(SMALL, link_bytes_per_s=80e6, pretrigger_s=5, duration_s=10)
+@pytest.mark.parametrize("seed_increment", [0, 303])
+def test_slots_that_a_server_gives_up_count_against_its_capacity_until_their_claims_are_saved(seed_increment):
+    """The links are saturated, so claims last long enough to overlap. With the second seed, a lease ends during one."""
+    load = replace(SMALL, seed=SMALL.seed + seed_increment, link_bytes_per_s=80e6, pretrigger_s=5, duration_s=10)
     record = record_dump(load, lose_and_restore_rack)
     assert (record.count_peak_concurrent_slots(), record.metrics.lost_s) == (load.slot_capacity, {})
 

@@ -201,11 +201,14 @@ class CaptureSet:
                     self.peers.expect_report(lease.writer.node, timeout_s)
 
     def _release_omitted_slots(self) -> None:
-        """An assignment can be outdated, so a writer that is saving waits for a newer one or for storage's refusal."""
+        """An assignment can be outdated, so a writer that is saving waits for a newer one or for storage's refusal.
+
+        A slot also stays until its claims are saved, because they occupy the process's capacity.
+        """
         for slot, time in list(self._omission_times.items()):
             if (
                 slot not in self.captures
-                or self.captures[slot].is_preceded
+                or (self.captures[slot].is_preceded and not self.captures[slot].has_claims)
                 or self._loop.time() - time > STALL_TIMEOUT_S
             ):
                 self.captures.pop(slot, None)
