@@ -13,7 +13,10 @@ work items, 21 slots still had no writer after 13 s, and 92 slot-seconds were lo
 **Fix.** A slot without an owner is endangered too, while a cabled process that has just returned has capacity. The same case now loses 7.5 slot-seconds, and at 6 ms nothing.
 The simulation charges by the item, so it overstates the gain. `lab` was not rerun.
 
-**Still open.** If the control plane stays down, a restarted writer gets no lease. Two designs were examined:
+**Still open.** At 6 ms, one of four further seeds lost 0.8 slot-seconds. The busy controller does not place the slots in the order of their unsaved age: one that had
+waited for 8 s came 2 s after some that had hardly waited. No fix was tried.
+
+If the control plane stays down, a restarted writer gets no lease. Two designs were examined:
 
 - It could resume its predecessor's leases. Two incarnations would then write under one epoch, against P2, and data that crashes a writer would do so in a loop without anyone to isolate it.
 - Each lease could reserve epochs for its successors. That keeps P2 and bounds such a loop. A prototype reserved three, kept the assignment and the schedule across a restart, and resumed after 1 s
@@ -25,6 +28,6 @@ epochs on each readout server, the schedule from the agent, and matching changes
 
 [Proxies](bug-slow-writers-without-control-plane.md) do not help, because they need a live writer.
 
-**Test.** `tests/simulation/test_writer_restarts.py`, whose second test is the expected failure.
+**Test.** `tests/simulation/test_writer_restarts.py`, which has both expected failures.
 
 **Cost.** While slots lack an owner, each check scans the cell's slots and readout processes; not measured.

@@ -43,6 +43,16 @@ def test_busy_controller_places_slots_without_an_owner_first():
     assert record_dump(LOAD, restart_writers_under_a_busy_controller).metrics.lost_s == {}
 
 
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="a busy controller does not place the slots of restarted writers in the order of their unsaved age",
+)
+def test_busy_controller_places_the_slot_with_the_oldest_ticks_in_time():
+    load = replace(LOAD, seed=LOAD.seed + 303)
+    assert record_dump(load, restart_writers_under_a_busy_controller).metrics.lost_s == {}
+
+
 async def restart_writers_while_a_client_polls(world):
     """Each slot of a query costs as much as a lease here, so the oldest items' budget alone slows the controller."""
     operator, restart = Operator(world), asyncio.create_task(restart_writers_under_a_busy_controller(world, 0.0052))
