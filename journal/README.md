@@ -171,14 +171,20 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-apply-hides-changes](bug-apply-hides-changes.md) | `apply` said "No changes" for a real change |
 | [bug-apply-keeps-only-dead-controller](bug-apply-keeps-only-dead-controller.md) | `apply` removed every working controller or API server |
 | [bug-archive-copies-in-one-rack](bug-archive-copies-in-one-rack.md) | Both copies of an archive file were in one rack |
+| [bug-archive-file-keeps-alert-late](bug-archive-file-keeps-alert-late.md) | An archive file keeps `alert_late` after the reason has changed (open) |
 | [bug-archive-scrub-restarts](bug-archive-scrub-restarts.md) | The archive's scrub started again after each restart |
 | [bug-archiver-drained-before-its-files-are-copied](bug-archiver-drained-before-its-files-are-copied.md) | An archiver counted as drained before its files were copied |
 | [bug-archiver-without-volume-cannot-be-removed](bug-archiver-without-volume-cannot-be-removed.md) | A running archiver without its volume could be neither drained nor declared lost |
+| [bug-backup-of-older-store](bug-backup-of-older-store.md) | A backup could hold a store that was not recovered yet |
+| [bug-bad-manifest](bug-bad-manifest.md) | One bad manifest stopped an archiver, or condemned an intact copy |
 | [bug-bad-sector-fails-storage-node](bug-bad-sector-fails-storage-node.md) | One bad sector failed a storage node at every start |
 | [bug-bandwidth-divided-among-processes](bug-bandwidth-divided-among-processes.md) | A slot that fitted every server's bandwidth got no owner |
+| [bug-blackout-forgets-transition](bug-blackout-forgets-transition.md) | A blackout with a rollback of the control servers forgot the last transition |
 | [bug-blocked-servers-prevent-loan](bug-blocked-servers-prevent-loan.md) | Room on servers that could not save prevented a loan |
 | [bug-cancelled-drill-hides-dump](bug-cancelled-drill-hides-dump.md) | After an extended drill was cancelled, processes missed its end and the next dump's start |
 | [bug-cell-keeps-copies-in-one-row](bug-cell-keeps-copies-in-one-row.md) | A cell in one power row kept both copies there |
+| [bug-changed-selection-moves-slots](bug-changed-selection-moves-slots.md) | Adding one slot to a follower delivered the others twice |
+| [bug-chaos-never-exhausts-a-cell](bug-chaos-never-exhausts-a-cell.md) | Chaos and the promise check had become weaker |
 | [bug-clock-excursion-postdates-commands](bug-clock-excursion-postdates-commands.md) | After a corrected clock error, runs started an hour in the future |
 | [bug-clock-step-blinds-trigger](bug-clock-step-blinds-trigger.md) | After a corrected clock error, the trigger read nothing and was `healthy` |
 | [bug-cold-start-leaves-cell-without-controller](bug-cold-start-leaves-cell-without-controller.md) | After a blackout, a cell with few servers elected no controller |
@@ -188,20 +194,29 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-copies-in-one-power-row](bug-copies-in-one-power-row.md) | One slow disk put both copies into one power row |
 | [bug-cpu-limit-misses-unwaited-children](bug-cpu-limit-misses-unwaited-children.md) | `limits.cpus` missed children that nobody waits for |
 | [bug-cut-link-makes-cell-unavailable](bug-cut-link-makes-cell-unavailable.md) | One cut link between controller servers refused all runs |
+| [bug-damaged-release-log-blocks-recovery](bug-damaged-release-log-blocks-recovery.md) | One damaged byte in a release log blocked the archive's recovery |
+| [bug-dead-copies-stall-saved-follower](bug-dead-copies-stall-saved-follower.md) | Dead copies of some slots stalled a follower's other slots |
 | [bug-dead-interval-omits-slots](bug-dead-interval-omits-slots.md) | A dead-time interval named only some of the failed slots |
 | [bug-declared-source-cannot-be-muted](bug-declared-source-cannot-be-muted.md) | A declared process that sent false alerts could not be muted |
-| [bug-deposed-controller-loses-move-events](bug-deposed-controller-loses-move-events.md) | A deposed controller lost its latest `slots_moved` events |
+| [bug-defragmentation-can-corrupt-etcd](bug-defragmentation-can-corrupt-etcd.md) | A defragmentation could corrupt etcd's data |
+| [bug-delayed-request-clears-replica-alarm](bug-delayed-request-clears-replica-alarm.md) | A delayed request cleared a process's newer alarm |
+| [bug-deposed-controller-loses-move-events](bug-deposed-controller-loses-move-events.md) | A deposed or killed controller lost its latest events |
+| [bug-descendant-survives-monitor-and-reaper](bug-descendant-survives-monitor-and-reaper.md) | Killing a monitor and its reaper left a descendant alive |
 | [bug-destroyed-archiver-cannot-be-removed](bug-destroyed-archiver-cannot-be-removed.md) | A destroyed archiver could not be removed |
 | [bug-disk-path-change-replaces-disk](bug-disk-path-change-replaces-disk.md) | `apply` replaced an undrained disk whose new path differed only in punctuation |
 | [bug-drain-gives-up-only-archive-copy](bug-drain-gives-up-only-archive-copy.md) | `drain` and `apply` gave up the archiver with the only copy |
 | [bug-drain-raises-dump-reserve](bug-drain-raises-dump-reserve.md) | An accepted drain raised the dump reserve above the free space |
+| [bug-drain-waits-for-failing-replica](bug-drain-waits-for-failing-replica.md) | A drain waited without end for a failing replica on another server |
 | [bug-drain-waits-for-optional-process](bug-drain-waits-for-optional-process.md) | `drain` waited without end for an optional process |
 | [bug-drain-warning-ignores-cabling](bug-drain-warning-ignores-cabling.md) | The warnings of a drain ignored cabling |
+| [bug-drained-replica-stalls-rollout](bug-drained-replica-stalls-rollout.md) | A replica that stayed on a drained server stalled the rollout of the others |
+| [bug-drained-servers-isolate-controller](bug-drained-servers-isolate-controller.md) | With most servers drained and switched off, every run was refused |
 | [bug-dump-lacks-run-type](bug-dump-lacks-run-type.md) | A dump just after a run's start lacked that run's type |
 | [bug-dump-reserve-with-uneven-racks](bug-dump-reserve-with-uneven-racks.md) | With uneven racks, the reserve for two dumps did not hold one |
 | [bug-dump-without-etcd-is-not-shown](bug-dump-without-etcd-is-not-shown.md) | Status showed no dump during one that began without etcd |
 | [bug-duplicate-alert-announces-dump](bug-duplicate-alert-announces-dump.md) | A duplicate alert hid the next dump's start from processes |
 | [bug-duplicate-alert-starts-second-dump](bug-duplicate-alert-starts-second-dump.md) | A repeated alert ID started a second dump |
+| [bug-endpoint-update-restores-old-token](bug-endpoint-update-restores-old-token.md) | An update of the API endpoints could give a replica its previous token |
 | [bug-environments-sent-unencrypted](bug-environments-sent-unencrypted.md) | The environments of declared processes crossed the network unencrypted |
 | [bug-evicted-writer-keeps-alert](bug-evicted-writer-keeps-alert.md) | An evicted writer did not pass on an alert that only its agent held |
 | [bug-excluded-cell-refuses-runs](bug-excluded-cell-refuses-runs.md) | An excluded module whose cell was switched off refused every run |
@@ -213,30 +228,38 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-export-crashes-on-write-error](bug-export-crashes-on-write-error.md) | `export_data` ended its caller with SIGSEGV on a full disk |
 | [bug-export-test-needs-dump-number](bug-export-test-needs-dump-number.md) | The test of a pending export failed once |
 | [bug-extended-dump-lacks-added-slot](bug-extended-dump-lacks-added-slot.md) | An extended dump lacked a slot that had just been added |
+| [bug-extents-grow-in-long-outage](bug-extents-grow-in-long-outage.md) | A writer's reports grew without bound while the final tick stood still |
 | [bug-failed-archiver-withdraws-good-files](bug-failed-archiver-withdraws-good-files.md) | One failed archiver disk made the run controller withdraw intact files |
 | [bug-failed-disk-remedy-discards-data](bug-failed-disk-remedy-discards-data.md) | The remedy for a failed disk turned intact data into `storage_lost` |
 | [bug-failed-version-checkpoint-refuses-runs](bug-failed-version-checkpoint-refuses-runs.md) | The checkpoint of a failed version refused all runs |
+| [bug-failed-version-drops-positions](bug-failed-version-drops-positions.md) | A failed version that followed fewer slots made the good one skip data |
 | [bug-failing-standbys-alternate](bug-failing-standbys-alternate.md) | Two failing standbys replaced each other at every commit |
+| [bug-failure-reported-as-refusal](bug-failure-reported-as-refusal.md) | Commands that had changed something exited with 1 |
 | [bug-fault-spreads-unproven-version](bug-fault-spreads-unproven-version.md) | A fault during a rollout gave the last working replica an unproven version |
 | [bug-fenced-writer-reaches-the-log](bug-fenced-writer-reaches-the-log.md) | Data of retired epochs was committed inside a pause |
+| [bug-flipped-bit-discards-new-data](bug-flipped-bit-discards-new-data.md) | One flipped bit in an archiver's metadata made a recovery discard new data |
 | [bug-follower-epochs-decrease](bug-follower-epochs-decrease.md) | A follower's epochs could decrease |
 | [bug-follower-gets-gap-for-saved-data](bug-follower-gets-gap-for-saved-data.md) | A follower got a `not_requested` gap instead of saved data |
 | [bug-follower-lag-has-wrong-process](bug-follower-lag-has-wrong-process.md) | Each follower's lag was attributed to the process whose name sorts last |
 | [bug-follower-skips-added-slot](bug-follower-skips-added-slot.md) | A follower that was down skipped an added slot's first data |
 | [bug-follower-state-changes-type](bug-follower-state-changes-type.md) | `follower.state` changed the type of a subclass of `str` |
 | [bug-follower-stays-on-cut-off-server](bug-follower-stays-on-cut-off-server.md) | `follow_slots` never left an API server that could not reach storage |
+| [bug-follower-stays-without-controller](bug-follower-stays-without-controller.md) | A follower stayed with an API server that could not reach a controller |
 | [bug-forgotten-token-works-in-election](bug-forgotten-token-works-in-election.md) | A token that a rollback had invalidated worked in each etcd election |
 | [bug-frontend-latency-counts-as-backlog](bug-frontend-latency-counts-as-backlog.md) | A permitted front-end latency disabled auxiliary writers |
 | [bug-frontend-outage-called-storage-lost](bug-frontend-outage-called-storage-lost.md) | Chaos on 0.2.0 recorded 3.58 s as `storage_lost` |
 | [bug-frozen-api-loss-is-alert-late](bug-frozen-api-loss-is-alert-late.md) | Ticks that a frozen API server delayed were `alert_late` |
-| [bug-full-standby-delays-orphan](bug-full-standby-delays-orphan.md) | A full standby leaves a slot unsaved for 3 s |
+| [bug-full-standby-delays-orphan](bug-full-standby-delays-orphan.md) | A full standby left a slot unsaved for 3 s |
 | [bug-handover-exceeds-transaction](bug-handover-exceeds-transaction.md) | A handover from many large checkpoints exceeded etcd's transaction size |
 | [bug-hung-agent-loses-dump](bug-hung-agent-loses-dump.md) | A hung agent cost a confirmed slot its whole dump |
 | [bug-hung-api-server-counts-as-working](bug-hung-api-server-counts-as-working.md) | A hung API server counted as working |
+| [bug-hung-disk-blocks-fences](bug-hung-disk-blocks-fences.md) | A disk whose syncs hung could not be retired |
 | [bug-ignored-alert-is-not-logged](bug-ignored-alert-is-not-logged.md) | An ignored alert left no event if etcd was down |
+| [bug-interrupted-restore-omits-losses](bug-interrupted-restore-omits-losses.md) | An interrupted restore listed runs without their losses |
 | [bug-io-error-condemns-archive-copies](bug-io-error-condemns-archive-copies.md) | A transient I/O error marked intact archive copies as damaged |
 | [bug-late-overload-warning](bug-late-overload-warning.md) | `degraded` came after the first loss of an overload |
 | [bug-late-request-clears-listener-alarm](bug-late-request-clears-listener-alarm.md) | A late request could clear a listener's newer alarm for good |
+| [bug-late-restore-hides-loss](bug-late-restore-hides-loss.md) | A late restore listed a destroyed dump as complete |
 | [bug-lent-disk-has-no-dump-reserve](bug-lent-disk-has-no-dump-reserve.md) | A lent disk reserved nothing for its borrower's dumps |
 | [bug-live-follower-told-saved-ticks-lost](bug-live-follower-told-saved-ticks-lost.md) | A live follower was told that saved ticks were lost |
 | [bug-live-follower-without-frontend-link](bug-live-follower-without-frontend-link.md) | One cut link between an API server and a front-end hid its slots from the trigger |
@@ -252,45 +275,64 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-move-applied-after-its-end](bug-move-applied-after-its-end.md) | A refused or finished `move` is applied later |
 | [bug-mute-long-replica-name](bug-mute-long-replica-name.md) | The replica of a process with a long name cannot be muted |
 | [bug-muted-source-starts-dump](bug-muted-source-starts-dump.md) | A muted source started a dump |
+| [bug-muted-trigger-counts-as-live](bug-muted-trigger-counts-as-live.md) | A muted trigger counted as supernova live time |
 | [bug-nested-notice-stops-listener](bug-nested-notice-stops-listener.md) | A deeply nested message ended every listener |
+| [bug-new-installation-repeats-file-names](bug-new-installation-repeats-file-names.md) | A new installation repeated the names of archive files |
+| [bug-new-installation-withdraws-files](bug-new-installation-withdraws-files.md) | A new installation deleted intact archive files before the restore |
+| [bug-new-member-never-starts](bug-new-member-never-starts.md) | A server that had missed an `apply` never learned of it |
 | [bug-next-drops-deferred-pause](bug-next-drops-deferred-pause.md) | `run next` dropped a deferred pause |
 | [bug-next-with-configure-is-unconfirmed](bug-next-with-configure-is-unconfirmed.md) | `run next` succeeded before the writers knew of its run |
+| [bug-old-disk-with-replaced-members](bug-old-disk-with-replaced-members.md) | An old etcd disk whose members were replaced blocked the start for good |
+| [bug-old-held-alert-repeats-dump](bug-old-held-alert-repeats-dump.md) | A server that returned after 30 days repeated an alert |
 | [bug-older-catalogue-lists-replaced-file](bug-older-catalogue-lists-replaced-file.md) | After a rollback, a file that had been archived again was recorded as lost |
 | [bug-only-a-learner-survives](bug-only-a-learner-survives.md) | No leader was elected if only a learner's disk survived |
 | [bug-other-cell-forgets-returned-node](bug-other-cell-forgets-returned-node.md) | With several cells, a returned disk's next restart still lost its data |
 | [bug-outage-alarm-is-not-retried](bug-outage-alarm-is-not-retried.md) | The webhook never learned of an outage that ended first |
+| [bug-outage-claims-earlier-losses](bug-outage-claims-earlier-losses.md) | Losses from before an outage were called `frontend_down` |
 | [bug-output-error-exits-as-refused](bug-output-error-exits-as-refused.md) | An applied command exited with 1 if it could not write its output |
 | [bug-partial-dump-download-succeeds](bug-partial-dump-download-succeeds.md) | `download` of a partly archived dump reported success |
 | [bug-partition-blamed-on-frontend](bug-partition-blamed-on-frontend.md) | Two racks that were cut off together recorded their loss as `frontend_down` |
 | [bug-partitioned-server-exceeds-capacity](bug-partitioned-server-exceeds-capacity.md) | A partitioned server saved more slots than its capacity |
+| [bug-pending-command-cannot-be-ended](bug-pending-command-cannot-be-ended.md) | A command with an unknown outcome could not be abandoned, and its repeat undid later commands |
+| [bug-power-cycles-isolate-slots](bug-power-cycles-isolate-slots.md) | Quick power cycles isolated slots |
 | [bug-power-loss-without-slot-alarm](bug-power-loss-without-slot-alarm.md) | A power loss of most servers raised no alarm for the slots that it stopped |
+| [bug-proxies-ignore-added-servers](bug-proxies-ignore-added-servers.md) | Servers that `apply` added were never proxies |
 | [bug-range-export-of-moved-slot](bug-range-export-of-moved-slot.md) | A time-range export put a moved slot into the wrong module's file |
+| [bug-reads-answer-from-older-store](bug-reads-answer-from-older-store.md) | Reads answered from a store that had gone back |
 | [bug-reboot-undrains-operator-drain](bug-reboot-undrains-operator-drain.md) | The end of a reboot undid an operator's drain |
 | [bug-recovery-applies-stale-bundle](bug-recovery-applies-stale-bundle.md) | Recovery applied the control servers' old bundle |
 | [bug-recovery-forgets-archived-losses](bug-recovery-forgets-archived-losses.md) | An archived, incomplete dump became complete after a recovery |
+| [bug-recovery-forgets-removed-slots](bug-recovery-forgets-removed-slots.md) | A recovery forgot removed slots, and their archive files were then deleted |
+| [bug-recovery-hides-losses-of-removed-slots](bug-recovery-hides-losses-of-removed-slots.md) | A recovery hid the losses of removed slots |
 | [bug-recovery-ignores-unmounted-files](bug-recovery-ignores-unmounted-files.md) | A recovery recorded the files of unmounted archive volumes as permanently lost |
+| [bug-recovery-loss-outlasts-returned-archive](bug-recovery-loss-outlasts-returned-archive.md) | A loss that a recovery recorded outlasted the return of the archive |
 | [bug-recovery-marks-archived-lost](bug-recovery-marks-archived-lost.md) | A recovery recorded an archived dump as lost |
 | [bug-recovery-waits-for-removed-servers](bug-recovery-waits-for-removed-servers.md) | Wiped control servers formed no store once their bundles' other servers had been replaced |
 | [bug-refusal-is-not-repeated](bug-refusal-is-not-repeated.md) | A refused command succeeded when its request ID was repeated |
 | [bug-refused-command-applies-later](bug-refused-command-applies-later.md) | A refused `release` deleted the run later |
 | [bug-release-forgotten-with-its-archivers](bug-release-forgotten-with-its-archivers.md) | A recovery recorded released data as lost once its archivers had been replaced |
 | [bug-release-frees-nothing-on-full-disk](bug-release-frees-nothing-on-full-disk.md) | `release` freed nothing on a full archiver disk |
+| [bug-release-gives-up-unchecked-file](bug-release-gives-up-unchecked-file.md) | `release` gave up a file whose copies were only unreadable |
 | [bug-release-retry-reports-no-change](bug-release-retry-reports-no-change.md) | `release` deleted a file and exited with 2 |
 | [bug-released-drill-blocks-dump-export](bug-released-drill-blocks-dump-export.md) | Releasing a drill made a later dump unexportable |
 | [bug-released-dump-forgets-losses](bug-released-dump-forgets-losses.md) | A released incomplete dump became complete in a recovery |
 | [bug-removed-server-keeps-processes](bug-removed-server-keeps-processes.md) | A server that was removed while unreachable kept its processes |
 | [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
 | [bug-removed-witnesses](bug-removed-witnesses.md) | An outage became `ring_overrun` once a writer's first witnesses were removed |
+| [bug-repair-pass-waits-for-each-log](bug-repair-pass-waits-for-each-log.md) | `storage_unreadable` and repair waited for a busy controller's backlog once for each log |
 | [bug-repair-test-omitted-health](bug-repair-test-omitted-health.md) | The test of three replicas no longer required `at_risk` |
 | [bug-repair-waits-for-hung-target](bug-repair-waits-for-hung-target.md) | Repair waited for a wiped node that took no copy |
 | [bug-repeat-returns-other-result](bug-repeat-returns-other-result.md) | A repeated command returned the outcome of another operator's command |
+| [bug-repeated-start-needs-removed-slot](bug-repeated-start-needs-removed-slot.md) | The repeat of a successful `run start` had an unknown outcome |
 | [bug-replaced-file-blocks-drain](bug-replaced-file-blocks-drain.md) | A replaced archive file blocked its server's drain for ever |
 | [bug-replica-endpoints-stale](bug-replica-endpoints-stale.md) | A declared process could not send alerts after the `api` role had moved |
 | [bug-replica-stays-on-full-disk](bug-replica-stays-on-full-disk.md) | A replica on a full file system never started, and never moved |
 | [bug-replicas-stay-in-one-rack](bug-replicas-stay-in-one-rack.md) | Replicas that failures had put in one rack stayed there |
+| [bug-restart-borrows-no-room](bug-restart-borrows-no-room.md) | `restart cluster` left a full cell's slots without an owner |
 | [bug-restart-never-delivered](bug-restart-never-delivered.md) | `restart process` succeeds, and the process never restarts |
 | [bug-restart-request-id-reuse](bug-restart-request-id-reuse.md) | A reused request ID reported a restart that did not happen |
 | [bug-restarted-writers-wait-for-slots](bug-restarted-writers-wait-for-slots.md) | Restarted writers waited for their slots |
+| [bug-restore-disables-new-installation](bug-restore-disables-new-installation.md) | A restore disabled an installation with other control servers |
 | [bug-restore-ends-open-run](bug-restore-ends-open-run.md) | A restore before the recovery ended the open run in the past |
 | [bug-restore-into-new-installation](bug-restore-into-new-installation.md) | A restore on a new installation left the logs empty |
 | [bug-restore-keeps-truncated-run](bug-restore-keeps-truncated-run.md) | A newer backup did not repair a run that an older one had truncated |
@@ -298,24 +340,35 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-restored-runs-are-not-loaded](bug-restored-runs-are-not-loaded.md) | Controllers and API servers never loaded restored runs |
 | [bug-returned-archive-copy-is-ignored](bug-returned-archive-copy-is-ignored.md) | Archive files that were away for a few seconds stayed lost |
 | [bug-returned-lost-node-is-no-source](bug-returned-lost-node-is-no-source.md) | A disk that was declared lost and worked again could not supply its data |
+| [bug-returned-owner-pauses-reads](bug-returned-owner-pauses-reads.md) | An owner read nothing for 2 s after a partition |
 | [bug-returning-disk-archives-ticks-twice](bug-returning-disk-archives-ticks-twice.md) | A returning archiver disk put a run into the archive twice |
 | [bug-returning-only-copy-deleted](bug-returning-only-copy-deleted.md) | A returning archiver's only copy of a dump was deleted |
 | [bug-revocation-not-written-back](bug-revocation-not-written-back.md) | A revocation that etcd had lost never reached a new API server |
 | [bug-revoked-token-commits](bug-revoked-token-commits.md) | A revoked token committed commands |
+| [bug-revoked-token-reads](bug-revoked-token-reads.md) | A returning API server served reads to a revoked token |
 | [bug-revoking-admin-revokes-replacement](bug-revoking-admin-revokes-replacement.md) | Revoking `admin` after the phase `prepare` also revoked its replacement |
 | [bug-rollback-forgets-loan](bug-rollback-forgets-loan.md) | After a rollback, a lender could fill room that it had lent |
 | [bug-rollback-loses-release](bug-rollback-loses-release.md) | After a rollback, a released run was listed as lost |
 | [bug-rollback-reports-released](bug-rollback-reports-released.md) | After a rollback, intact data was called released |
+| [bug-rollout-with-more-slots-halts](bug-rollout-with-more-slots-halts.md) | A working version that followed more slots always failed its rollout |
 | [bug-rollover-stale-override](bug-rollover-stale-override.md) | A rollover started runs with parameters that their type refuses |
+| [bug-saved-follower-starts-in-future](bug-saved-follower-starts-in-future.md) | A follower of saved data that started under a wrong clock got nothing |
+| [bug-saved-follower-stays-behind](bug-saved-follower-stays-behind.md) | A follower of saved data stayed behind on slots that were switched off |
 | [bug-saved-follower-stays-in-future](bug-saved-follower-stays-in-future.md) | Open: a follower of saved data keeps a position from a wrong clock |
 | [bug-shared-client-loses-alert](bug-shared-client-loses-alert.md) | A client with over 100 waiting reads could not send an alert |
 | [bug-short-stalls-add-up-to-eviction](bug-short-stalls-add-up-to-eviction.md) | Short stalls added up to an eviction |
-| [bug-slot-queries-starve-in-failover](bug-slot-queries-starve-in-failover.md) | Open: reads of `/slots` hung after the loss of a rack or row |
+| [bug-silent-node-delays-copies](bug-silent-node-delays-copies.md) | A node that answered no fence delayed copies, and its alarm lapsed |
+| [bug-slot-queries-starve-in-failover](bug-slot-queries-starve-in-failover.md) | Reads of `/slots` hung after the loss of a rack or row |
 | [bug-slot-readded-to-other-partition](bug-slot-readded-to-other-partition.md) | A slot that returned in another partition left its run with ticks that nobody captured |
 | [bug-slow-archiver-stops-trims](bug-slow-archiver-stops-trims.md) | One slow archiver of three stopped all trims |
+| [bug-slow-cell-makes-others-pending](bug-slow-cell-makes-others-pending.md) | A silent cell made the other cells' saved ticks `pending` |
 | [bug-slow-disk-stays-in-nodeset](bug-slow-disk-stays-in-nodeset.md) | A very slow disk stayed in its nodesets |
+| [bug-slow-frontend-stalls-live-follower](bug-slow-frontend-stalls-live-follower.md) | A slow link to one front-end withheld a live follower's data of all others |
 | [bug-slow-server-stays-standby](bug-slow-server-stays-standby.md) | A server that was evicted as too slow stayed a standby |
 | [bug-slow-writers-without-control-plane](bug-slow-writers-without-control-plane.md) | Slow writers lost data beside idle servers while the control plane was down |
+| [bug-space-alarm-outlives-member](bug-space-alarm-outlives-member.md) | A space alarm outlived its member, and the store stayed read-only |
+| [bug-stalled-disks-prevent-loan](bug-stalled-disks-prevent-loan.md) | A cell whose disks stalled borrowed none |
+| [bug-standby-cpu-share-is-guessed](bug-standby-cpu-share-is-guessed.md) | A term moved every 30 s among starved controllers, or stayed with a starved one |
 | [bug-starved-archivers-never-catch-up](bug-starved-archivers-never-catch-up.md) | Archivers that are all short of CPU time never catch up (open) |
 | [bug-starved-controller-test-order](bug-starved-controller-test-order.md) | The test of starved controllers depended on the order of events |
 | [bug-starved-controllers-depose-each-other](bug-starved-controllers-depose-each-other.md) | Controllers that were all short of CPU time kept deposing each other |
@@ -329,6 +382,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-transitions-follow-failed-declaration](bug-transitions-follow-failed-declaration.md) | After a halted rollout, the good version got the transitions of the failed declaration |
 | [bug-trigger-starved-at-niceness-10](bug-trigger-starved-at-niceness-10.md) | A replacement trigger at niceness 10 sent its alert too late |
 | [bug-unadopted-stale-replica](bug-unadopted-stale-replica.md) | A replica whose monitor stalled at the agent's start kept running beside its replacement |
+| [bug-uncatalogued-file-judged-by-trims](bug-uncatalogued-file-judged-by-trims.md) | A file outside the catalogue was judged without the releases |
 | [bug-unconfirmed-move-has-no-event](bug-unconfirmed-move-has-no-event.md) | A move that etcd did not confirm had no event |
 | [bug-unknown-cell-shown-as-zero](bug-unknown-cell-shown-as-zero.md) | A cell without a controller was shown as zero and down |
 | [bug-unknown-cell-suppresses-alarms](bug-unknown-cell-suppresses-alarms.md) | While one cell was off, no alarm cleared |
@@ -338,4 +392,5 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-uptime-counts-time-before-existence](bug-uptime-counts-time-before-existence.md) | Uptime counted the time before a slot or the cluster existed |
 | [bug-version-good-before-replay](bug-version-good-before-replay.md) | A version that never finished `configure` became the good version |
 | [bug-wiped-member-founds-second-store](bug-wiped-member-founds-second-store.md) | One wiped disk created a second etcd cluster |
+| [bug-witness-has-no-checksum](bug-witness-has-no-checksum.md) | A controller's record of the store had no checksum |
 | [bug-writer-exits-isolate-all-slots](bug-writer-exits-isolate-all-slots.md) | Repeated exits of all writers left half of the slots without an owner |
