@@ -75,7 +75,7 @@ class TaskAssigner:
         # beside the old archive, but its data is later.
         end_s = max(file_range.end_tick for file_range in planned.ranges) // TICKS_PER_SECOND
         task = WriteTask(
-            name=f"{label}_{stream}_{self._term:04d}-{next(self._sequence_numbers):06d}_{end_s}.hdf5",
+            name=f"{label}_{stream}_{self._term:04d}-{next(self._sequence_numbers):06d}-{end_s}.hdf5",
             stream=stream,
             ranges=planned.ranges,
             run_numbers=run_numbers,
