@@ -88,7 +88,10 @@ class CopyReconciler:
 
     async def reconcile_copies(self) -> None:
         underreplicated_files: list[ArchiveFile] = []
-        for index, name in enumerate(sorted(self._catalogue.unsettled_names | self._replaced_names)):
+        names = self._catalogue.unsettled_names | self._replaced_names
+        # After a loss of the catalogue, a withdrawn file must be compared with its replacements, which are newer.
+        new_names = sorted(names - self._catalogue.files.keys(), key=_get_creation_order, reverse=True)
+        for index, name in enumerate([*sorted(names.difference(new_names)), *new_names]):
             self._catalogue.unsettled_names.discard(name)
             self._replaced_names.discard(name)
             holders = [view for view in self._pool.views.values() if name in view.copies]
@@ -106,7 +109,7 @@ class CopyReconciler:
                 await self._remove_file(file, holders)
             if index % _FILES_PER_STEP == 0:
                 await asyncio.sleep(0)
-        self.underreplicated_files = underreplicated_files
+        self.underreplicated_files = sorted(underreplicated_files, key=lambda file: file.name)
         for name in self._pool.copy_attempt_counts.keys() - {file.name for file in underreplicated_files}:
             del self._pool.copy_attempt_counts[name]
         self.at_risk_files = list(filter(self._is_at_risk, underreplicated_files))
@@ -201,7 +204,9 @@ class CopyReconciler:
         # the released file itself, which an operator may have put back.
         is_recovering = self._store.mirror.get_view(ARCHIVE_REBUILD).get() is not None
         may_be_released = not is_recovering and name not in self.releases.files and self.is_partly_trimmed(file)
-        if may_be_released and self._is_awaiting_release_logs():
+        if (may_be_released and self._is_awaiting_release_logs()) or (
+            not is_staged and self._is_awaiting_inventories()
+        ):
             self._catalogue.unsettled_names.add(name)
             return
         others = self._catalogue.list_overlapping_files(file)
@@ -243,6 +248,10 @@ class CopyReconciler:
         data_ranges = list(iterate_log_ranges(data.stream, data.ranges))
         is_unique = list(_iterate_uncovered_ranges(data, other_data)) == data_ranges
         return [*_iterate_uncovered_ranges(file, [*usable, *released]), *(data_ranges if is_unique else ())]
+
+    def _is_awaiting_inventories(self) -> bool:
+        views = self._pool.views.values()
+        return any(view.report is None and _is_expected_back(view, _UNTRIMMED_ABSENCE_TOLERANCE_S) for view in views)
 
     def _is_awaiting_release_logs(self) -> bool:
         return any(
@@ -401,6 +410,11 @@ def _iterate_uncovered_ranges(
     for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
         for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ())):
             yield LogRange(slot, stream, *ticks)
+
+
+def _get_creation_order(name: str) -> tuple[str, str]:
+    """A name is LABEL_STREAM_TERM-SEQUENCE, with a suffix."""
+    return name.split("_", 2)[-1], name
 
 
 def _order_by_rack_diversity(views: list[ArchiverView]) -> list[ArchiverView]:
