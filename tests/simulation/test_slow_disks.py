@@ -11,8 +11,8 @@ from runctl.model.leases import WriterRole
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetHealth
 from tests.simulation import scenario
-from tests.simulation.faults import restart_nodes
-from tests.simulation.lending import run_lending_script
+from tests.simulation.faults import kill_nodes, restart_nodes
+from tests.simulation.lending import divide_into_cells, read_loans, run_lending_script
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power, is_listed
 from tests.simulation.test_storage_repair import check_copies, list_nodes, restart_with_disk, run_storage_script
 from tests.simulation.virtual_cluster import use_two_replicas
@@ -106,3 +106,38 @@ def test_cell_whose_disks_stall_borrows_storage():
         await asyncio.sleep(25)
 
     run_lending_script(play_script, max_age_s=8)
+
+
+def list_cell_disks(cluster, cell):
+    return [name for name in cluster.disks if name.startswith(f"storage-s{cell}")]
+
+
+def test_slow_disks_are_lent_to_a_cell_whose_disks_have_failed():
+    async def play_script(cluster, _operator):
+        for name in list_cell_disks(cluster, 1):
+            cluster.disks[name].get_latency = lambda: 0.8
+        await asyncio.sleep(5)
+        for _ in kill_nodes(cluster, list_cell_disks(cluster, 0)[1:]):
+            await asyncio.sleep(6)
+            assert read_loans(cluster)[0].storage_nodes
+        for name in list_cell_disks(cluster, 1):
+            cluster.disks[name].get_latency = lambda: 0.001
+        await asyncio.sleep(25)
+
+    run_lending_script(play_script, max_age_s=10)
+
+
+def test_storage_loan_is_kept_until_the_dump_has_ended():
+    def edit_spec(spec):
+        return divide_into_cells(replace(spec, dump=replace(spec.dump, duration_s=30)))
+
+    async def play_script(cluster, operator):
+        await operator.send_alert()
+        for _ in kill_nodes(cluster, list_cell_disks(cluster, 0)[1:]):
+            await asyncio.sleep(5)
+        await asyncio.sleep(15)
+        assert read_loans(cluster)[0].storage_nodes
+        await asyncio.sleep(30)
+        assert not read_loans(cluster)
+
+    run_lending_script(play_script, edit_spec=edit_spec)

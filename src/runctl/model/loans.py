@@ -42,6 +42,8 @@ class Borrower(Struct, frozen=True, omit_defaults=True):
     # Before a rolling restart, also the slots that must move, and the servers that are about to restart.
     blocked_slots: tuple[SlotId, ...] = ()
     blocked_servers: tuple[str, ...] = ()
+    # The cell has too little storage even with its slow disks, so a lender's slow disks are better than none.
+    accepts_slow_disks: bool = False
 
 
 # A cell that neither borrows nor requests anything has no entry.

@@ -192,10 +192,10 @@ class LoanReconciler:
         has_writer = any(member.is_alive for member in self._membership.list_members(NodeKind.READOUT))
         return has_writer and bool(self._membership.spec.slots)
 
-    def _list_writable_nodes(self) -> list[StorageNode]:
-        """A disk whose syncs stall saves nothing in time, so it neither prevents a loan nor is lent."""
+    def _list_writable_nodes(self, includes_slow_disks: bool = False) -> list[StorageNode]:
+        """A disk whose syncs stall may save nothing in time, so it prevents no loan."""
         nodes = filter(can_receive_copies, list_storage_nodes(self._membership, self._store.directives))
-        return [node for node in nodes if node.latency_class < LatencyClass.STALLING]
+        return [node for node in nodes if includes_slow_disks or node.latency_class < LatencyClass.STALLING]
 
     def _build_storage_request(self, nodes: list[StorageNode]) -> tuple[str, ...] | None:
         """Return `Borrower.storage_racks` for the case that the cell can write only to `nodes`."""
@@ -226,7 +226,8 @@ class LoanReconciler:
         surplus_nodes = [node for node, share in borrower.shares.items() if used_shares[node] != share]
         storage_nodes = self._list_writable_nodes()
         home_nodes = [node for node in storage_nodes if node.name in membership.home_spec.nodes_by_name]
-        if self._build_storage_request(home_nodes) is None:
+        # A disk that is too slow for a dump seems fast as soon as the loan has relieved it.
+        if self._build_storage_request(home_nodes) is None and not self._store.control.is_dump_in_progress:
             surplus_nodes += borrower.storage_nodes
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
         returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
@@ -241,6 +242,8 @@ class LoanReconciler:
             storage_nodes=tuple(node for node in borrower.storage_nodes if node not in returned),
             blocked_slots=blocked_slots,
             blocked_servers=tuple(sorted({server for slot in blocked_slots for server in excluded_servers[slot]})),
+            accepts_slow_disks=self._build_storage_request(self._list_writable_nodes(includes_slow_disks=True))
+            is not None,
         )
 
     def _measure_use(self, process: Candidate | None) -> CapacityShare:
@@ -350,10 +353,15 @@ class LoanReconciler:
         home_nodes = self._membership.home_spec.nodes_by_name
         added_nodes = [
             node.name
-            for node in self._list_writable_nodes()
+            for node in self._list_writable_nodes(borrower.accepts_slow_disks)
             if node.name in home_nodes and node.name not in borrower.storage_nodes
             if node.rack not in borrower.storage_racks
         ]
         if not added_nodes:
             return borrower
-        return replace(borrower, storage_racks=None, storage_nodes=(*borrower.storage_nodes, *added_nodes))
+        return replace(
+            borrower,
+            storage_racks=None,
+            accepts_slow_disks=False,
+            storage_nodes=(*borrower.storage_nodes, *added_nodes),
+        )
