@@ -7,7 +7,7 @@ recovery, and by reading the code around its finds.
 |---|---|---|
 | `get runs` was once empty just after etcd's disks were wiped. | The store was verified before the read. The read then waited for etcd, and the new, empty store answered it. | `StoreGuard.read_verified` repeats the verification and the read if contact was lost meanwhile. Listings, single records and losses all use it. |
 | A stopped run was described as open (from reading, and a unit test). | One record was verified only if it was missing. | The same. |
-| `verify` said FAILED of intact and released runs. | It took "no archiver has reported yet" for a violation. | During a recovery, an unreadable range gives status 503. Corrupt data is still a violation. |
+| `verify` said FAILED of intact and released runs. | It took "no archiver has reported yet" for a violation. | During a recovery, any violation gives status 503. At first only an unreadable range did, and the test then once saw FAILED for an archived loss that was not indexed again yet (`tests/unit/api/test_verify_in_recovery.py`). |
 
 A second verification after the read was rejected. It waits for the controller, so it passes once the recovery has committed, although the read came before.
 

@@ -21,8 +21,6 @@ class LogVerification:
     payload_bytes: int = 0
     lost_ticks: int = 0
     released_ticks: int = 0
-    # The last of `violations` says that no copy of a range could be read.
-    is_unreadable: bool = False
 
 
 async def verify_log(
@@ -46,7 +44,6 @@ async def verify_log(
                 continue
             except UnreadableRangeError as error:
                 result.violations.append(str(error))
-                result.is_unreadable = True
                 return result
             for block in blocks:
                 for problem in check_block(block, position, grid_ticks, indexed_losses):

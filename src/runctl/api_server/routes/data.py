@@ -189,9 +189,10 @@ async def _verify_selection(context: ApiContext, selection: DataSelection) -> Ve
             for index in range(0, len(ordered_logs), batch_size)
         ]
     results = [result for task in tasks for result in task.result()]
-    unreadable = next((result for result in results if result.is_unreadable), None)
-    if unreadable and (recovery_state.is_in_progress or await guard.read_recovery_state() != recovery_state):
-        raise UnavailableError(f"etcd is being recovered, and {unreadable.violations[-1]}; see `runctl status`")
+    # A recovery restores the files and the loss index one after the other, so until it ends they can disagree.
+    violations = [violation for result in results for violation in result.violations]
+    if violations and (recovery_state.is_in_progress or await guard.read_recovery_state() != recovery_state):
+        raise UnavailableError(f"etcd is being recovered, and {violations[0]}; see `runctl status`")
     report = VerificationReport(pending_ticks=plan.count_pending_ticks(), is_final=plan.is_final)
     for result in results:
         report.add_report(VerificationReport.model_validate(result))
