@@ -63,8 +63,12 @@ Files that the table omits only gained cases or stubs, or lost an `xfail` mark.
 | `cluster/cells/test_failures.py` | Colocates the controllers during the run | Stricter: no slot may move then either. |
 | `sim/bench/load.py` | The pollers time `degraded` | Was wrong: it did not ask until the alert had returned. The limit is the same. |
 | `simulation/test_writer_restarts.py` | A new test with a polling client | The old test is as strict. The new one uses 5.2 ms per work item, because it lost data in 2 of 12 orderings at the old one's 6 ms. |
+| `simulation/test_proxies.py` | The fault waits until the writers have the run | Was wrong: `run start` would not yet have confirmed the run. The assertions are the same. |
+| `simulation/test_loan_forecasts.py` | Uneven rates: nothing is borrowed in the first second | Was wrong: a second loan for failures that are detected later is correct. One loan must still fit all slots. |
+| `simulation/test_move_results.py` | A repeated rebalance returns its first result | Replaced, as strict. Another case keeps the refusal. |
+| `unit/agent/test_dumps.py` | An adopted dump outlasts an empty schedule only with its held alert | Was wrong for a cancelled drill. `test_dump_events.py` covers a lost alert file, but not under a monitor of 0.3.0, which keeps no alert. |
 
-Each of the seven expected failures in `unit/` and `simulation/` was run, and fails at the assertion that its reason describes. The three in `cluster/` were only read, and match their reasons.
+Each of the ten expected failures in `unit/` and `simulation/` was run, and fails at the assertion that its reason describes. The three in `cluster/` were only read, and match their reasons.
 
 ### Tests that 0.3.0 had weakened
 

@@ -22,7 +22,9 @@ REPLACEMENTS = [
         0,
         pytest.param(
             ABSENCE_TOLERANCE_S,
-            marks=pytest.mark.xfail(strict=True, reason="nothing takes a covered file out of the catalogue"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nothing takes a covered file out of the catalogue"
+            ),
         ),
     ],
 )

@@ -98,7 +98,9 @@ async def test_only_record_of_a_file_releases_no_tick_after_the_last_released_da
     assert await recover_releases(tmp_path, [damaged]) == 2 * [[(0, 100)]]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing can check the only record of a file if release 0.3.0 wrote it")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing can check the only record of a file if release 0.3.0 wrote it"
+)
 @run_in_loop
 async def test_only_record_of_a_file_releases_no_tick_between_it_and_later_released_data(tmp_path):
     damaged = replace(FILE, ranges=(FileRange(0, 200, ((0, 0),)),))
