@@ -1,5 +1,6 @@
 """A store that has forgotten archived data learns its files, releases and losses from the archivers."""
 
+import asyncio
 import contextlib
 import copy
 import json
@@ -13,7 +14,11 @@ from runctl.api.schemas.data import DataSelection
 from runctl.etcd.backup import decode_backup, encode_backup
 from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import MAX_RECORD_COUNT
+from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
+from runctl.protocol.storage import GetInventory
 from runctl.runs.tables import CONTROL, RUNS
+from runctl.sim.forwarded_network import ForwardedNetwork
+from runctl.transport.peers import PeerPool
 from tests.cluster.store.test_older_store import read_epochs, repeat_until_accepted
 from tests.support.archive import list_surface_paths, wait_until_archived
 from tests.support.cli import run_cli
@@ -36,6 +41,15 @@ def take_run(cluster):
 def wait_until_trimmed(cluster, stop_tick, **selection):
     wait_until_archived(cluster, stop_tick, **selection)
     wait_until(lambda: not any(disk.backlog_bytes for disk in cluster.client.list_storage()), 60)
+
+
+async def have_storage_nodes_trimmed(cluster, stop_tick):
+    """The backlog ends when a trim is planned, but the storage nodes poll for it once a second."""
+    network = ForwardedNetwork(cluster, read_keys(cluster.credentials_directory / CLUSTER_KEY_FILE))
+    with contextlib.closing(PeerPool(network)) as peers:
+        nodes = cluster.spec.list_nodes(NodeKind.STORAGE)
+        inventories = [await peers.call(node.address, GetInventory(), 30) for node in nodes]
+    return all(held.start_tick >= stop_tick for inventory in inventories for log in inventory.logs for held in log.held)
 
 
 def wait_for_new_epochs(cluster, old_epochs):
@@ -67,7 +81,9 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=1)
     cluster.inject_fault("snapshot-disk", *etcd_targets)
     run_cli(cluster, "release", "--run", 1, "--reason", "copied")
-    wait_until_trimmed(cluster, take_run(cluster).stop_tick, run_number=2)
+    stop_tick = take_run(cluster).stop_tick
+    wait_until_trimmed(cluster, stop_tick, run_number=2)
+    wait_until(lambda: asyncio.run(have_storage_nodes_trimmed(cluster, stop_tick)), 60)
     epochs = read_epochs(cluster)
 
     cluster.inject_fault("power-loss", "site/surface")
