@@ -161,6 +161,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | File | Subject |
 |---|---|
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.1 cost a failover |
+| [overload-leads](overload-leads.md) | Unexplained failures under load, tried again |
 | [changed-tests-0.3.1](changed-tests-0.3.1.md) | Review of the tests that changed in 0.3.1 |
 | [evidence-review-archive](evidence-review-archive.md) | What the archive's deletions and verdicts rest on |
 | [evidence-review-recovery](evidence-review-recovery.md) | Review: does recovery delete or condemn data on missing evidence? |
@@ -231,6 +232,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-extents-grow-in-long-outage](bug-extents-grow-in-long-outage.md) | A writer's reports grew without bound while the final tick stood still |
 | [bug-failed-archiver-withdraws-good-files](bug-failed-archiver-withdraws-good-files.md) | One failed archiver disk made the run controller withdraw intact files |
 | [bug-failed-disk-remedy-discards-data](bug-failed-disk-remedy-discards-data.md) | The remedy for a failed disk turned intact data into `storage_lost` |
+| [bug-failed-reads-delay-proxies](bug-failed-reads-delay-proxies.md) | A cut-off writer's failed reads kept its oldest ticks from the proxies |
 | [bug-failed-version-checkpoint-refuses-runs](bug-failed-version-checkpoint-refuses-runs.md) | The checkpoint of a failed version refused all runs |
 | [bug-failed-version-drops-positions](bug-failed-version-drops-positions.md) | A failed version that followed fewer slots made the good one skip data |
 | [bug-failing-standbys-alternate](bug-failing-standbys-alternate.md) | Two failing standbys replaced each other at every commit |
@@ -277,6 +279,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-muted-source-starts-dump](bug-muted-source-starts-dump.md) | A muted source started a dump |
 | [bug-muted-trigger-counts-as-live](bug-muted-trigger-counts-as-live.md) | A muted trigger counted as supernova live time |
 | [bug-nested-notice-stops-listener](bug-nested-notice-stops-listener.md) | A deeply nested message ended every listener |
+| [bug-new-installation-hides-old-data](bug-new-installation-hides-old-data.md) | A new installation's `not_requested` records hid the data of the old archive |
 | [bug-new-installation-repeats-file-names](bug-new-installation-repeats-file-names.md) | A new installation repeated the names of archive files |
 | [bug-new-installation-withdraws-files](bug-new-installation-withdraws-files.md) | A new installation deleted intact archive files before the restore |
 | [bug-new-member-never-starts](bug-new-member-never-starts.md) | A server that had missed an `apply` never learned of it |
@@ -305,6 +308,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-recovery-forgets-removed-slots](bug-recovery-forgets-removed-slots.md) | A recovery forgot removed slots, and their archive files were then deleted |
 | [bug-recovery-hides-losses-of-removed-slots](bug-recovery-hides-losses-of-removed-slots.md) | A recovery hid the losses of removed slots |
 | [bug-recovery-ignores-unmounted-files](bug-recovery-ignores-unmounted-files.md) | A recovery recorded the files of unmounted archive volumes as permanently lost |
+| [bug-recovery-lists-replaced-file](bug-recovery-lists-replaced-file.md) | A recovery of etcd listed a replaced file beside its replacements |
 | [bug-recovery-loss-outlasts-returned-archive](bug-recovery-loss-outlasts-returned-archive.md) | A loss that a recovery recorded outlasted the return of the archive |
 | [bug-recovery-marks-archived-lost](bug-recovery-marks-archived-lost.md) | A recovery recorded an archived dump as lost |
 | [bug-recovery-waits-for-removed-servers](bug-recovery-waits-for-removed-servers.md) | Wiped control servers formed no store once their bundles' other servers had been replaced |
@@ -316,6 +320,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-release-retry-reports-no-change](bug-release-retry-reports-no-change.md) | `release` deleted a file and exited with 2 |
 | [bug-released-drill-blocks-dump-export](bug-released-drill-blocks-dump-export.md) | Releasing a drill made a later dump unexportable |
 | [bug-released-dump-forgets-losses](bug-released-dump-forgets-losses.md) | A released incomplete dump became complete in a recovery |
+| [bug-released-slot-exceeds-capacity](bug-released-slot-exceeds-capacity.md) | A server saved one slot more than its capacity when a lease ended |
 | [bug-removed-server-keeps-processes](bug-removed-server-keeps-processes.md) | A server that was removed while unreachable kept its processes |
 | [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
 | [bug-removed-witnesses](bug-removed-witnesses.md) | An outage became `ring_overrun` once a writer's first witnesses were removed |
@@ -323,6 +328,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-repair-test-omitted-health](bug-repair-test-omitted-health.md) | The test of three replicas no longer required `at_risk` |
 | [bug-repair-waits-for-hung-target](bug-repair-waits-for-hung-target.md) | Repair waited for a wiped node that took no copy |
 | [bug-repeat-returns-other-result](bug-repeat-returns-other-result.md) | A repeated command returned the outcome of another operator's command |
+| [bug-repeated-rebalance-loses-result](bug-repeated-rebalance-loses-result.md) | A `rebalance` that had moved its slots exited with 4, or listed no moves |
 | [bug-repeated-start-needs-removed-slot](bug-repeated-start-needs-removed-slot.md) | The repeat of a successful `run start` had an unknown outcome |
 | [bug-replaced-file-blocks-drain](bug-replaced-file-blocks-drain.md) | A replaced archive file blocked its server's drain for ever |
 | [bug-replica-endpoints-stale](bug-replica-endpoints-stale.md) | A declared process could not send alerts after the `api` role had moved |
@@ -331,6 +337,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-restart-borrows-no-room](bug-restart-borrows-no-room.md) | `restart cluster` left a full cell's slots without an owner |
 | [bug-restart-never-delivered](bug-restart-never-delivered.md) | `restart process` succeeds, and the process never restarts |
 | [bug-restart-request-id-reuse](bug-restart-request-id-reuse.md) | A reused request ID reported a restart that did not happen |
+| [bug-restarted-agent-misjudges-dump](bug-restarted-agent-misjudges-dump.md) | A restarted agent ended a real dump early, or kept a cancelled drill |
 | [bug-restarted-writers-wait-for-slots](bug-restarted-writers-wait-for-slots.md) | Restarted writers waited for their slots |
 | [bug-restore-disables-new-installation](bug-restore-disables-new-installation.md) | A restore disabled an installation with other control servers |
 | [bug-restore-ends-open-run](bug-restore-ends-open-run.md) | A restore before the recovery ended the open run in the past |
@@ -343,6 +350,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-returned-owner-pauses-reads](bug-returned-owner-pauses-reads.md) | An owner read nothing for 2 s after a partition |
 | [bug-returning-disk-archives-ticks-twice](bug-returning-disk-archives-ticks-twice.md) | A returning archiver disk put a run into the archive twice |
 | [bug-returning-only-copy-deleted](bug-returning-only-copy-deleted.md) | A returning archiver's only copy of a dump was deleted |
+| [bug-reused-name-deletes-old-file](bug-reused-name-deletes-old-file.md) | A file whose name was reused was deleted as a surplus copy |
 | [bug-revocation-not-written-back](bug-revocation-not-written-back.md) | A revocation that etcd had lost never reached a new API server |
 | [bug-revoked-token-commits](bug-revoked-token-commits.md) | A revoked token committed commands |
 | [bug-revoked-token-reads](bug-revoked-token-reads.md) | A returning API server served reads to a revoked token |
@@ -363,7 +371,9 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-slow-archiver-stops-trims](bug-slow-archiver-stops-trims.md) | One slow archiver of three stopped all trims |
 | [bug-slow-cell-makes-others-pending](bug-slow-cell-makes-others-pending.md) | A silent cell made the other cells' saved ticks `pending` |
 | [bug-slow-disk-stays-in-nodeset](bug-slow-disk-stays-in-nodeset.md) | A very slow disk stayed in its nodesets |
+| [bug-slow-disks-are-not-lent](bug-slow-disks-are-not-lent.md) | Slow disks were not lent to a cell that had none |
 | [bug-slow-frontend-stalls-live-follower](bug-slow-frontend-stalls-live-follower.md) | A slow link to one front-end withheld a live follower's data of all others |
+| [bug-slow-link-wastes-proxy-requests](bug-slow-link-wastes-proxy-requests.md) | A writer on a saturated link lost data beside willing proxies |
 | [bug-slow-server-stays-standby](bug-slow-server-stays-standby.md) | A server that was evicted as too slow stayed a standby |
 | [bug-slow-writers-without-control-plane](bug-slow-writers-without-control-plane.md) | Slow writers lost data beside idle servers while the control plane was down |
 | [bug-space-alarm-outlives-member](bug-space-alarm-outlives-member.md) | A space alarm outlived its member, and the store stayed read-only |
@@ -392,5 +402,6 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-uptime-counts-time-before-existence](bug-uptime-counts-time-before-existence.md) | Uptime counted the time before a slot or the cluster existed |
 | [bug-version-good-before-replay](bug-version-good-before-replay.md) | A version that never finished `configure` became the good version |
 | [bug-wiped-member-founds-second-store](bug-wiped-member-founds-second-store.md) | One wiped disk created a second etcd cluster |
+| [bug-withdrawn-next-is-unknown](bug-withdrawn-next-is-unknown.md) | A `run next` whose following run was withdrawn exited with 3 on every repeat |
 | [bug-witness-has-no-checksum](bug-witness-has-no-checksum.md) | A controller's record of the store had no checksum |
 | [bug-writer-exits-isolate-all-slots](bug-writer-exits-isolate-all-slots.md) | Repeated exits of all writers left half of the slots without an owner |
