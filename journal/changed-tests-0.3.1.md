@@ -67,6 +67,7 @@ Files that the table omits only gained cases or stubs, or lost an `xfail` mark.
 | `simulation/test_loan_forecasts.py` | Uneven rates: nothing is borrowed in the first second | Was wrong: a second loan for failures that are detected later is correct. One loan must still fit all slots. |
 | `simulation/test_move_results.py` | A repeated rebalance returns its first result | Replaced, as strict. Another case keeps the refusal. |
 | `unit/agent/test_dumps.py` | An adopted dump outlasts an empty schedule only with its held alert | Was wrong for a cancelled drill. `test_dump_events.py` covers a lost alert file, but not under a monitor of 0.3.0, which keeps no alert. |
+| `cluster/store/test_archive_recovery.py` | The rollback waits until the storage nodes have trimmed | Was wrong: it required the loss of ticks that the nodes could still hold. The assertions are the same, but the second before the trim is no longer sampled. |
 
 Each of the ten expected failures in `unit/` and `simulation/` was run, and fails at the assertion that its reason describes. The three in `cluster/` were only read, and match their reasons.
 
