@@ -293,6 +293,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-outage-alarm-is-not-retried](bug-outage-alarm-is-not-retried.md) | The webhook never learned of an outage that ended first |
 | [bug-outage-claims-earlier-losses](bug-outage-claims-earlier-losses.md) | Losses from before an outage were called `frontend_down` |
 | [bug-output-error-exits-as-refused](bug-output-error-exits-as-refused.md) | An applied command exited with 1 if it could not write its output |
+| [bug-own-wrong-clock-blamed-on-frontend](bug-own-wrong-clock-blamed-on-frontend.md) | A front-end that had recovered was blamed for the cluster's wrong clock |
 | [bug-partial-dump-download-succeeds](bug-partial-dump-download-succeeds.md) | `download` of a partly archived dump reported success |
 | [bug-partition-blamed-on-frontend](bug-partition-blamed-on-frontend.md) | Two racks that were cut off together recorded their loss as `frontend_down` |
 | [bug-partitioned-server-exceeds-capacity](bug-partitioned-server-exceeds-capacity.md) | A partitioned server saved more slots than its capacity |

@@ -11,9 +11,10 @@ from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.readout import daemon
-from tests.simulation.faults import cut_links, list_hosts
+from runctl.sim.faults import FaultKind
+from tests.simulation.faults import cut_links, hold_frontend_fault, list_hosts, lose_all_power
 from tests.simulation.health_checks import run_health_script
-from tests.simulation.scenario import wait_until
+from tests.simulation.scenario import run_script, wait_until
 from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
 from tests.simulation.virtual_cluster import FRONTEND
 
@@ -74,3 +75,17 @@ def test_reasons_of_a_dump_that_can_be_archived_are_final():
         assert await list_dump_gaps(cluster, operator, dump, [Stream.RAW]) == settled_gaps
 
     run_health_script(play_script)
+
+
+@pytest.mark.parametrize("error_duration_s", [2.5, 3.0, 4.0])
+def test_frontend_is_not_blamed_for_the_clock_that_a_cold_start_took_from_it(error_duration_s):
+    """The oracle rejects a `frontend_down` tick that left the ring after the margin of the front-end's fault."""
+
+    async def play_script(cluster, _operator):
+        for _ in hold_frontend_fault(cluster, FaultKind.FRONTEND_CLOCK, offset_s=-86400):
+            for _ in lose_all_power(cluster):
+                await asyncio.sleep(1)
+            await asyncio.sleep(error_duration_s)
+        await asyncio.sleep(10)
+
+    assert run_script(play_script, is_tolerated=False)["scenarios_with_recorded_loss"]

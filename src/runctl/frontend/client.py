@@ -145,10 +145,15 @@ class FrontendClient:
             return None
         self._failure_count, self._request_time, self.reply_time = 0, None, get_monotonic_time()
         data = self._checker.check_reply(all_reads, reply, geometry, request_time, self.reply_time)
-        if self._checker.fault:
-            self._record_outage(self._outage, request_time, self._usable_time)
-        else:
+        # After a cold start, a front-end can be right again while this process still has its earlier, wrong clock.
+        is_own_clock_wrong = (
+            self._checker.fault is FrontendFault.CLOCK_OFFSET
+            and self._clock.state.is_sample_preferred(reply.present_tick, request_time, self.reply_time)
+        )
+        if not self._checker.fault:
             self._usable_time = self.reply_time
+        elif not is_own_clock_wrong:
+            self._record_outage(self._outage, request_time, self._usable_time)
         for slot in filter(self._checker.has_unreadable_stream, monitored_slots):
             self._record_outage(self._slot_outages[slot.slot], request_time, self._checker.find_usable_time(slot))
         if data:

@@ -270,6 +270,10 @@ class ClusterClock:
     def _agrees_with(self, bounds: OffsetBounds) -> bool:
         return self._bounds is not None and self._bounds.extrapolate_to(bounds.time).agrees_with(bounds)
 
+    def is_sample_preferred(self, tick: Tick, request_time: float, now: float) -> bool:
+        """Return whether the wall clock agrees with a front-end's `tick`, and not with this clock."""
+        return self._is_preferred_by_wall_clock(OffsetBounds.from_round_trip(tick, tick, request_time, now))
+
     def _is_preferred_by_wall_clock(self, bounds: OffsetBounds) -> bool:
         """The smaller tolerance decides between two offsets that are both within the larger one."""
         return any(
