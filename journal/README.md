@@ -183,6 +183,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-blackout-forgets-transition](bug-blackout-forgets-transition.md) | A blackout with a rollback of the control servers forgot the last transition |
 | [bug-blocked-servers-prevent-loan](bug-blocked-servers-prevent-loan.md) | Room on servers that could not save prevented a loan |
 | [bug-cancelled-drill-hides-dump](bug-cancelled-drill-hides-dump.md) | After an extended drill was cancelled, processes missed its end and the next dump's start |
+| [bug-catching-up-delays-eviction](bug-catching-up-delays-eviction.md) | An owner that was cut off kept its slot for longer while its standby caught up |
 | [bug-cell-keeps-copies-in-one-row](bug-cell-keeps-copies-in-one-row.md) | A cell in one power row kept both copies there |
 | [bug-changed-selection-moves-slots](bug-changed-selection-moves-slots.md) | Adding one slot to a follower delivered the others twice |
 | [bug-chaos-never-exhausts-a-cell](bug-chaos-never-exhausts-a-cell.md) | Chaos and the promise check had become weaker |

@@ -173,3 +173,8 @@ def test_time_in_which_the_controller_misses_most_reports_does_not_count_against
         if history.find_causes():
             eviction_times.append(now)
     assert eviction_times == [14]
+
+
+def test_time_in_which_the_standby_catches_up_counts_against_an_owner_that_is_cut_off():
+    assert find_eviction([(CUT_OFF, BEHIND)] * 3 + [(CUT_OFF, SAVING)] * 5) == (4, Cause.SUPERSEDED)
+    assert find_eviction([(CUT_OFF, CUT_OFF)] * 3 + [(CUT_OFF, SAVING)] * 5) == (7, Cause.SUPERSEDED)

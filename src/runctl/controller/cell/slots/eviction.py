@@ -115,6 +115,10 @@ def is_owner_superseded(owner: WriterStatus, others: Collection[WriterStatus]) -
     return owner.saved_share <= MAX_SUPERSEDED_SHARE and others_share >= 1 - MAX_SUPERSEDED_SHARE
 
 
+def _reports_fault(status: WriterStatus) -> bool:
+    return status.is_current and status.is_at_fault and not status.is_saving
+
+
 class DurationTracker:
     """Measures for how long each key has been in every observation."""
 
@@ -155,6 +159,9 @@ class SlotHistory:
         self._at_fault = DurationTracker()
         self._superseded = DurationTracker()
         self._superseded_while_up = DurationTracker()
+        # The owner, while it reports a fault of its own and another writer saves, however far behind that is.
+        self._covered_fault = DurationTracker()
+        self._is_owner_superseded = False
         self._auxiliary_trend: BacklogTrend | None = None
         self._crash_count, self._crash_time = 0, float("-inf")
         # The nodes that have been the auxiliary writer since the slot last had a writer that kept up.
@@ -180,6 +187,10 @@ class SlotHistory:
         self._superseded.observe_keys(superseded, now, max_gap_s)
         live_writers = [writer for writer in superseded if not statuses[writer].silence_s]
         self._superseded_while_up.observe_keys(live_writers, now, max_gap_s)
+        is_covered = is_view_complete and any(status.is_saving for status in statuses.values())
+        owners = [owner for owner in filter(None, [record.owner]) if is_covered and _reports_fault(statuses[owner])]
+        self._covered_fault.observe_keys(owners, now, max_gap_s)
+        self._is_owner_superseded = record.owner in superseded
         auxiliary = record.find_writer(WriterRole.AUXILIARY)
         if any(status.is_keeping_up for status in statuses.values()):
             self.auxiliary_nodes.clear()
@@ -290,6 +301,7 @@ class SlotHistory:
         if (
             self._superseded_while_up.get_duration(writer) > self._timeout_s
             or self._superseded.get_duration(writer) > INTERMITTENT_TIMEOUT_FACTOR * self._timeout_s
+            or (self._is_owner_superseded and self._covered_fault.get_duration(writer) > self._timeout_s)
         ):
             return Cause.SUPERSEDED
         if role is WriterRole.AUXILIARY and self._at_fault.get_duration(writer) > self._get_auxiliary_timeout():
