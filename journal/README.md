@@ -187,6 +187,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-cell-keeps-copies-in-one-row](bug-cell-keeps-copies-in-one-row.md) | A cell in one power row kept both copies there |
 | [bug-changed-selection-moves-slots](bug-changed-selection-moves-slots.md) | Adding one slot to a follower delivered the others twice |
 | [bug-chaos-never-exhausts-a-cell](bug-chaos-never-exhausts-a-cell.md) | Chaos and the promise check had become weaker |
+| [bug-chaos-overruns-start-of-dump](bug-chaos-overruns-start-of-dump.md) | Chaos on two cells lost the first 0.25 s of a dump (open) |
 | [bug-clock-excursion-postdates-commands](bug-clock-excursion-postdates-commands.md) | After a corrected clock error, runs started an hour in the future |
 | [bug-clock-step-blinds-trigger](bug-clock-step-blinds-trigger.md) | After a corrected clock error, the trigger read nothing and was `healthy` |
 | [bug-cold-start-leaves-cell-without-controller](bug-cold-start-leaves-cell-without-controller.md) | After a blackout, a cell with few servers elected no controller |
