@@ -366,6 +366,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-saved-follower-starts-in-future](bug-saved-follower-starts-in-future.md) | A follower of saved data that started under a wrong clock got nothing |
 | [bug-saved-follower-stays-behind](bug-saved-follower-stays-behind.md) | A follower of saved data stayed behind on slots that were switched off |
 | [bug-saved-follower-stays-in-future](bug-saved-follower-stays-in-future.md) | Open: a follower of saved data keeps a position from a wrong clock |
+| [bug-schedule-retries-starve-api-server](bug-schedule-retries-starve-api-server.md) | Retries to hundreds of silent agents starved an API server |
 | [bug-shared-client-loses-alert](bug-shared-client-loses-alert.md) | A client with over 100 waiting reads could not send an alert |
 | [bug-short-stalls-add-up-to-eviction](bug-short-stalls-add-up-to-eviction.md) | Short stalls added up to an eviction |
 | [bug-silent-node-delays-copies](bug-silent-node-delays-copies.md) | A node that answered no fence delayed copies, and its alarm lapsed |

@@ -28,6 +28,8 @@ from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 
 RETRY_INTERVAL_S = 0.25
+# The most retries of a schedule in each RETRY_INTERVAL_S. With hundreds of agents down, more would starve this server.
+MAX_SCHEDULE_RETRY_COUNT = 120
 # Dialling every agent at once would block the event loop.
 DIAL_BATCH_SIZE = 50
 # The controller and the command that committed a schedule normally deliver it sooner, and should not have to compete.
@@ -200,9 +202,14 @@ class WindowDelivery:
         return confirmation
 
     async def _retry_delivery(self, request: DeliverWindows, addresses: list[Address], timeout_s: float | None) -> None:
+        pending = set(addresses)
+
         async def retry_agent(address: Address) -> None:
             while await self._send_windows(address, request) is None:
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                # An alert's retries end with its dump, and must not be late. A schedule's can go on for days.
+                factor = 1.0 if request.alert else max(1.0, len(pending) / MAX_SCHEDULE_RETRY_COUNT)
+                await asyncio.sleep(factor * RETRY_INTERVAL_S)
+            pending.discard(address)
 
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as group:
