@@ -2,9 +2,9 @@
 
 import asyncio
 
-from runctl.archive.repository import FileRepository, read_released_files
+from runctl.archive.manifests import Manifest
+from runctl.archive.repository import FileRepository, read_release_records
 from runctl.archive.scrub import Scrubber
-from runctl.model.archive import ArchiveFile
 from runctl.protocol.archive_history import ExtendReleaseLog, FileLosses, ReadFileLosses, ReadReleaseLog, ReleaseLogPage
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
@@ -17,7 +17,7 @@ class HistoryServer:
         self._repository = repository
         self._scrubber = scrubber
         # The log as it was at the request for its first page.
-        self._released_files: list[ArchiveFile] | None = None
+        self._released_files: list[Manifest] | None = None
 
     def add_handlers(self, router: Router) -> None:
         router.add(ReadReleaseLog, self._read_release_log)
@@ -27,10 +27,14 @@ class HistoryServer:
     async def _read_release_log(self, _: Connection, request: ReadReleaseLog) -> ReleaseLogPage:
         files = self._released_files
         if request.start_index == 0 or files is None:
-            files = await asyncio.to_thread(read_released_files, self._repository.directory.parent)
+            files = await asyncio.to_thread(read_release_records, self._repository.directory.parent)
         page = files[request.start_index : request.start_index + _PAGE_SIZE]
         self._released_files = files if page else None
-        return ReleaseLogPage(page, () if page else await self._repository.list_vanished_files())
+        return ReleaseLogPage(
+            files=[record.file for record in page],
+            vanished_files=() if page else await self._repository.list_vanished_files(),
+            unchecked_indexes=frozenset(index for index, record in enumerate(page) if not record.has_checksum),
+        )
 
     async def _extend_release_log(self, _: Connection, request: ExtendReleaseLog) -> None:
         try:

@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from runctl.archive.hdf5_reader import Hdf5Reader
-from runctl.archive.manifests import correct_from_data_file, decode_manifest, encode_manifest, read_manifest
+from runctl.archive.manifests import Manifest, correct_from_data_file, decode_manifest, encode_manifest, read_manifest
 from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges, rename_by_content
 from runctl.model.gaps import GapReason, LogGap
 from runctl.node.files import sync_directory, write_file_atomically
@@ -33,21 +33,22 @@ _FILE_SYSTEM_RESERVE_FRACTION = 0.02
 
 
 def read_released_files(node_directory: Path) -> list[ArchiveFile]:
+    return [record.file for record in read_release_records(node_directory)]
+
+
+def read_release_records(node_directory: Path) -> list[Manifest]:
     # A manifest moves into the log, so this order misses none.
     unlogged = _read_unlogged_releases(node_directory)
     path = node_directory / RELEASE_LOG_NAME
     complete_lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
     # The run controller copies a record that is skipped here from another archiver's log.
     logged = filter(None, (decode_manifest(line, path) for line in complete_lines))
-    return [*(record.file for record in logged), *unlogged.values()]
+    return [*logged, *unlogged.values()]
 
 
-def _read_unlogged_releases(node_directory: Path) -> dict[Path, ArchiveFile]:
-    files = {}
-    for path in node_directory.glob(f"manifests/*{_RELEASED_SUFFIX}"):
-        if manifest := read_manifest(path):
-            files[path] = manifest.file
-    return files
+def _read_unlogged_releases(node_directory: Path) -> dict[Path, Manifest]:
+    paths = node_directory.glob(f"manifests/*{_RELEASED_SUFFIX}")
+    return {path: manifest for path in paths if (manifest := read_manifest(path))}
 
 
 class FileRepository:
@@ -82,7 +83,8 @@ class FileRepository:
                 unfinished_paths.discard(self.get_path(manifest_path.stem, CopyState.STAGED))
         for path in unfinished_paths - {self.get_path(name, copy.state) for name, copy in self.copies.items()}:
             path.unlink()
-        self._unlogged_releases = _read_unlogged_releases(self.directory.parent)
+        unlogged = _read_unlogged_releases(self.directory.parent)
+        self._unlogged_releases = {path: manifest.file for path, manifest in unlogged.items()}
         for file in self._unlogged_releases.values():
             if file.name not in self.copies and (copy := self._find_copy(file)):
                 self.get_path(file.name, copy.state).unlink()

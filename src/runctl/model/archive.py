@@ -68,6 +68,8 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     offsite_copy: OffsiteCopy | None = None
     # Only in a release log: the losses and `not_requested` ranges that the deleted file listed.
     losses: tuple[ArchiveLoss, ...] = ()
+    # Only in a release log: the archiver that had this record without a checksum, if it was copied from there.
+    unchecked_source: str = ""
 
     @property
     def end_tick(self) -> Tick:

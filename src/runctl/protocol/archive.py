@@ -259,6 +259,8 @@ class PlanArchive(Request[ArchivePlan], kw_only=True):
     catalogued: list[StreamRanges]
     # Those catalogued files whose ticks may be trimmed.
     protected: list[StreamRanges]
+    # In a recovery, the ranges of all release records, verified or not. They explain holes, but replace no data.
+    claimed_releases: list[StreamRanges] = []
     # The files that are being written, or that await the catalogue.
     unfinished: list[StreamRanges]
     file_bytes: float

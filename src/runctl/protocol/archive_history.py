@@ -9,6 +9,8 @@ class ReleaseLogPage(Message):
     files: list[ArchiveFile]
     # Only in the last page: the files of which the archiver has a manifest, but no data file.
     vanished_files: tuple[ArchiveFile, ...] = ()
+    # The indexes in `files` of the records that have no checksum.
+    unchecked_indexes: frozenset[int] = frozenset()
 
 
 class ReadReleaseLog(Request[ReleaseLogPage]):

@@ -92,18 +92,41 @@ async def test_only_the_ticks_that_all_records_of_a_file_have_are_released(tmp_p
     assert await recover_releases(tmp_path, *logs) == 2 * [[(0, 100), (300, 400)]]
 
 
-@run_in_loop
-async def test_only_record_of_a_file_releases_no_tick_after_the_last_released_data(tmp_path):
-    damaged = replace(FILE, ranges=(FileRange(0, 900, ((0, 0),)),))
-    assert await recover_releases(tmp_path, [damaged]) == 2 * [[(0, 100)]]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing can check the only record of a file if release 0.3.0 wrote it"
+@pytest.mark.parametrize(
+    "file_range", [FileRange(0, 900, ((0, 0),)), FileRange(0, 200, ((0, 0),)), FileRange(0, 100, ((0, 8),))]
 )
 @run_in_loop
-async def test_only_record_of_a_file_releases_no_tick_between_it_and_later_released_data(tmp_path):
-    damaged = replace(FILE, ranges=(FileRange(0, 200, ((0, 0),)),))
-    assert await recover_releases(tmp_path, [damaged, build_file("later.hdf5", 300, 400)]) == 2 * [
-        [(0, 100), (300, 400)]
-    ]
+async def test_only_record_of_a_file_lets_no_tick_be_trimmed(tmp_path, file_range):
+    damaged, later = replace(FILE, ranges=(file_range,)), build_file("later.hdf5", 300, 400)
+    assert await recover_releases(tmp_path, [damaged, later], [later]) == 2 * [[(300, 400)]]
+
+
+@run_in_loop
+async def test_copies_of_a_record_without_a_checksum_do_not_verify_it(tmp_path):
+    (tmp_path / "a").mkdir()
+    (tmp_path / "a" / RELEASE_LOG_NAME).write_bytes(encode_without_checksum(FILE))
+    for _ in range(2):
+        surface = Surface()
+        connect_archivers(surface, tmp_path)
+        recovery = await start_recovery(surface)
+        await recovery._releases.read_logs()
+        await recovery._releases.replicate_logs()
+        assert [file.name for file in read_released_files(tmp_path / "c")] == [FILE.name]
+        assert recovery.list_released_ranges() == []
+        assert [claim.ranges for claim in recovery.list_claimed_ranges()] == [FILE.ranges]
+
+
+@run_in_loop
+async def test_only_record_of_a_file_explains_no_hole_after_the_last_released_data(tmp_path):
+    surface, damaged = Surface(), replace(FILE, ranges=(FileRange(0, 900, ((0, 0),)),))
+    connect_archivers(surface, tmp_path)
+    (tmp_path / "a" / RELEASE_LOG_NAME).write_bytes(encode_without_checksum(damaged))
+    recovery = await start_recovery(surface)
+    await recovery._releases.read_logs()
+    assert [claim.ranges for claim in recovery.list_claimed_ranges()] == [FILE.ranges]
+
+
+def test_sample_of_a_copied_record_opens(tmp_path):
+    sample_path = Path(__file__).parents[1] / "archive/samples/released_with_unchecked_source_v1.jsonl"
+    shutil.copy(sample_path, tmp_path / RELEASE_LOG_NAME)
+    assert [(file.ranges, file.unchecked_source) for file in read_released_files(tmp_path)] == [(RANGES, "archiver-s1")]

@@ -138,15 +138,17 @@ class ArchivePlanner:
         if request.rebuild_revision < self._store.mirror.get_view(ARCHIVE_REBUILD).get_revision():
             return None
         ranges = [(MIN_TICK, self._table.get_trimmed_tick(slot, stream))]
-        for file in request.catalogued:
-            if file.stream is stream and (file_range := find_file_range(file.ranges, slot)):
-                ranges.append((file_range.start_tick, file_range.end_tick))
+        ranges += _list_log_ranges(request.catalogued, slot, stream)
         return clip_ranges(merge_ranges(ranges), *ticks)
 
     def list_recovered_ranges(self, slot: SlotId, stream: Stream) -> RecoveredRanges:
         if self._store.mirror.get_view(ARCHIVE_REBUILD).get() is None:
             return RecoveredRanges(False, [])
-        return RecoveredRanges(True, self.list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK)))
+        ranges = self.list_archived_ranges(slot, stream, (MIN_TICK, MAX_TICK))
+        if ranges is None or self._latest_request is None:
+            return RecoveredRanges(True, None)
+        claimed = _list_log_ranges(self._latest_request.claimed_releases, slot, stream)
+        return RecoveredRanges(True, merge_ranges([*ranges, *claimed]))
 
     async def _wait_for_trims(self, revision: int) -> None:
         """A request omits the files that are trimmed, so with older trims their ticks would seem not to be archived."""
@@ -308,3 +310,8 @@ class ArchivePlanner:
             if progress.bytes_per_s:
                 self._measured_rates[slot, progress.stream] = progress.bytes_per_s
         return self._measured_rates.get((slot, stream), 0.0)
+
+
+def _list_log_ranges(files: list[StreamRanges], slot: SlotId, stream: Stream) -> list[TickRange]:
+    parts = (find_file_range(file.ranges, slot) for file in files if file.stream is stream)
+    return [(part.start_tick, part.end_tick) for part in parts if part]

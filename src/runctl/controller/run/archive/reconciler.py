@@ -193,6 +193,7 @@ class ArchiveReconciler:
             catalogued=list_stream_ranges(catalogue.list_untrimmed_files()) + released,
             # A release log that has not been read yet may contradict the others.
             protected=list_stream_ranges(protected) + (released if self._recovery.is_catalogue_complete else []),
+            claimed_releases=self._recovery.list_claimed_ranges(),
             unfinished=list_stream_ranges([*staged, *tasks]),
             file_bytes=self._compute_file_bytes(),
             archiver_count=sum(view.is_current and not view.is_draining for view in views),

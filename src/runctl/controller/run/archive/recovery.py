@@ -75,6 +75,9 @@ class ArchiveRecovery:
         return self._view.get_revision() if self.is_catalogue_complete else ABSENT_REVISION
 
     def list_released_ranges(self) -> list[StreamRanges]:
+        return [] if self._view.get() is None else self._releases.list_verified_ranges()
+
+    def list_claimed_ranges(self) -> list[StreamRanges]:
         return [] if self._view.get() is None else self._releases.list_ranges()
 
     async def reconcile_catalogue(self) -> None:
@@ -289,7 +292,7 @@ class ArchiveRecovery:
     async def _catalogue_untrimmed_releases(self) -> None:
         """Without an entry, the untrimmed ticks of a released file would be archived again."""
         untrimmed, trimmed_ticks = [], self._copies.trimmed_ticks
-        for file in map(self._releases.clip_file, list(self._releases.files.values())):
+        for file in map(self._releases.clip_file, self._releases.list_verified_files()):
             if file.name not in self._catalogue.files and any(
                 end_tick > trimmed_ticks.get((slot, stream), MIN_TICK)
                 for slot, stream, _, end_tick in iterate_log_ranges(file.stream, file.ranges)

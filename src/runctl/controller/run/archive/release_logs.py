@@ -47,6 +47,9 @@ class ReleaseLogs:
         self._data_ticks: dict[tuple[Stream, SlotRanges], TickSet] = {}
         # No released range counts beyond this tick, so a damaged `end_tick` cannot claim later data.
         self._confirmed_ticks: defaultdict[Stream, Tick] = defaultdict(lambda: MIN_TICK)
+        # The files whose record has a checksum, or is confirmed by another archiver's.
+        self._verified_names: set[str] = set()
+        self._verified_ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
         # By archiver, the connection over which its log was read. One that reconnects may have another disk.
         self._read_connections: dict[str, Connection] = {}
 
@@ -67,6 +70,7 @@ class ReleaseLogs:
             elif known.sha256 != file.sha256 and known.ranges != file.ranges:
                 # Another installation has released another file of this name.
                 self.add_files([rename_by_content(file)])
+                continue
             elif known.ranges != file.ranges:
                 logger.error("the release records of %s differ: %s and %s", file.name, known.ranges, file.ranges)
                 # If they share no tick, the damaged record is the one that omits its own data.
@@ -74,12 +78,23 @@ class ReleaseLogs:
                 self.files[file.name] = replace(known, ranges=ranges)
                 self._ranges.clear()
                 self._data_ranges.clear()
+                self._verified_ranges.clear()
                 for other in self.files.values():
                     self._add_ranges(other)
+            is_confirmed = known is not None and known.unchecked_source != file.unchecked_source
+            if (is_confirmed or not file.unchecked_source) and file.name not in self._verified_names:
+                self._verified_names.add(file.name)
+                self._add_ranges(self.files[file.name])
+
+    def list_verified_files(self) -> list[ArchiveFile]:
+        """Return the files whose ticks may be deleted underground. One wrong digit can claim unarchived data."""
+        return [self.files[name] for name in sorted(self._verified_names)]
 
     def _add_ranges(self, file: ArchiveFile) -> None:
         for part in file.ranges:
             self._ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
+            if file.name in self._verified_names:
+                self._verified_ranges[file.stream, part.slot_ranges].append((part.start_tick, part.end_tick))
         for part in (
             clip_file_ranges(file.ranges, file.start_tick, MAX_TICK) if file.start_tick < file.stop_tick else ()
         ):
@@ -88,14 +103,21 @@ class ReleaseLogs:
 
     def clip_file(self, file: ArchiveFile) -> ArchiveFile:
         """Return the released `file` with only the ranges that may be trimmed. There may be none."""
-        return replace(file, ranges=clip_file_ranges(file.ranges, MIN_TICK, self._confirmed_ticks[file.stream]))
+        ranges = clip_file_ranges(file.ranges, MIN_TICK, self._confirmed_ticks[file.stream])
+        return replace(file, ranges=ranges, unchecked_source="")
 
     def list_ranges(self) -> list[StreamRanges]:
+        return self._join_ranges(self._ranges)
+
+    def list_verified_ranges(self) -> list[StreamRanges]:
+        return self._join_ranges(self._verified_ranges)
+
+    def _join_ranges(self, index: dict[tuple[Stream, SlotRanges], list[TickRange]]) -> list[StreamRanges]:
         """Consecutive files are joined, so the result does not grow with the cluster's age."""
-        self._ranges.update({key: merge_ranges(ranges) for key, ranges in self._ranges.items()})
+        index.update({key: merge_ranges(ranges) for key, ranges in index.items()})
         return [
             StreamRanges(stream, (FileRange(*ticks, slot_ranges),))
-            for (stream, slot_ranges), ranges in self._ranges.items()
+            for (stream, slot_ranges), ranges in index.items()
             for ticks in clip_ranges(ranges, MIN_TICK, self._confirmed_ticks[stream])
         ]
 
@@ -145,11 +167,15 @@ class ReleaseLogs:
         release_poll_count = view.release_poll_count
         try:
             while (page := await connection.call(ReadReleaseLog(len(names)), DISK_CALL_TIMEOUT_S)).files:
-                self.add_files(page.files)
+                files = [
+                    replace(file, unchecked_source=view.member.node.name) if index in page.unchecked_indexes else file
+                    for index, file in enumerate(page.files)
+                ]
+                self.add_files(files)
                 self.logged_files |= {
-                    file.name: file for file in page.files if file.losses or file.name not in self.logged_files
+                    file.name: file for file in files if file.losses or file.name not in self.logged_files
                 }
-                names += [file.name for file in page.files]
+                names += [file.name for file in files]
         except TransportError as error:
             logger.info("cannot read the release log of %s: %s", view.member.node.name, error)
         else:
