@@ -10,5 +10,7 @@ starts etcd from the same disk. No snapshot can reach a stopped member. A rejoin
 leader's fragmented file. Never defragmenting was rejected, because a store that has exceeded its quota would refuse writes for ever.
 
 **Test.** `test_etcd_with_the_defragmentation_fault_is_stopped_for_it_and_keeps_its_member_id` in `tests/cluster/store/test_store_members.py`.
+It times out without the fix. Its first version failed in 2 of 3 runs on one core, and once in CI: it took the monitor's statuses from
+before the writes for shrunk databases. It now counts only statuses at or after the last write's revision.
 
 **Cost.** The member is also away for one start of etcd, at most once per 30 s. Without either tool, the supervisor logs a warning and no database shrinks.

@@ -53,6 +53,12 @@ async def get_voter_ids(store):
     return {member.name: member.id for member in await list_members(store) if not member.is_learner}
 
 
+def count_small_databases(store, min_revision):
+    """The monitor's statuses are up to a second old, so one below `min_revision` may precede the database's growth."""
+    statuses = store.monitor.get_statuses().values()
+    return sum(status.header.revision >= min_revision and status.db_size < 2**21 for status in statuses)
+
+
 async def wait_until_blocked(etcd, servers, absent_server):
     await etcd.wait_for_reports(
         servers, lambda report: report.state is MemberState.WAITING and f"for {absent_server}, which" in report.reason
@@ -295,8 +301,8 @@ def test_database_size_levels_off_and_receipts_expire(start_etcd):
     async def check_size(store):
         value = secrets.token_bytes(2**17)
         for _ in range(3 * quota_bytes // len(value)):
-            await put_value(store, "/key", value)
-        await poll_until(lambda: sum(status.db_size < 2**21 for status in store.monitor.get_statuses().values()) == 3)
+            revision = await put_value(store, "/key", value)
+        await poll_until(lambda: count_small_databases(store, revision) == 3)
 
         async def have_receipts_expired():
             return not any(entry.value for entry in (await store.get_keys(receipt_keys, WAIT_TIMEOUT_S)).entries)
@@ -311,23 +317,27 @@ def test_etcd_with_the_defragmentation_fault_is_stopped_for_it_and_keeps_its_mem
     etcd = start_etcd(history_retention_s=1, min_unused_bytes=2**20)
     pids = {server: etcd.get_etcd_process(server).pid for server in etcd.servers}
     member_ids = [read_member_id(etcd.get_data_directory(server)) for server in etcd.servers]
+    has_fault = DEFRAGMENTATION_FAULT in list_known_faults(read_etcd_version(resolve_etcd_binary()))
+
+    def have_expected_processes():
+        return [psutil.pid_exists(pid) for pid in pids.values()] == 3 * [not has_fault]
 
     @run_with_store(etcd)
     async def fragment_database(store):
         for value in (*(secrets.token_bytes(2**18) for _ in range(32)), b"last"):
-            await put_value(store, "/key", value)
+            revision = await put_value(store, "/key", value)
 
         async def have_all_shrunk():
             # Only a write updates the size in use.
             await put_value(store, "/other", b"")
-            return sum(status.db_size < 2**21 for status in store.monitor.get_statuses().values()) == 3
+            # The size follows etcd's batched commits, so it can also be small just after `revision`.
+            return have_expected_processes() and count_small_databases(store, revision) == 3
 
         await poll_until(have_all_shrunk)
         await etcd.wait_for_voters()
         assert await read_value(store, "/key") == b"last"
 
-    has_fault = DEFRAGMENTATION_FAULT in list_known_faults(read_etcd_version(resolve_etcd_binary()))
-    assert [psutil.pid_exists(pid) for pid in pids.values()] == 3 * [not has_fault]
+    assert have_expected_processes()
     assert [read_member_id(etcd.get_data_directory(server)) for server in etcd.servers] == member_ids
 
 
