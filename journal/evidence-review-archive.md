@@ -17,7 +17,7 @@ something unknown, not loaded yet or older than the truth. The answers come from
 | Manifest of a missing file | **Fixed:** it stays. |
 | `.writing` files at a start | No. Such a copy has never allowed a trim, and one that matches its manifest stays. |
 | Damaged or unreadable copy (`stage_copy`) | No. Its replacement is synced and checked first. |
-| `release`: the files of a run or dump | **Fixed:** restored runs, and a dump in a file's last gap records, were missed. A dump without a record counts as real. **Fixed:** an alert that etcd had not recorded was protected only by the look-back hold. It now blocks releases (`test_archive_overlaps.py`), unless only agents that are cut off hold it. |
+| `release`: the files of a run or dump | **Fixed:** restored runs, and a dump in a file's last gap records, were missed. A dump without a record counts as real. **Fixed:** an alert that etcd had not recorded was protected only by the look-back hold. It now blocks releases (`test_archive_overlaps.py`), [also if only cut-off agents may hold it](bug-release-misses-isolated-alert.md). |
 | `release`: the look-back hold | No. Without a confirmed detector time, the file is kept. |
 | `release`: the off-site mark | **Fixed:** `download --dump` succeeded with some of the files. The mark is still an operator's statement. |
 | Catalogue entry of a released file | It waits for every inventory. A copy that returns later is catalogued again, which loses nothing. |

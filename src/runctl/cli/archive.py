@@ -101,7 +101,9 @@ def release_files(
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would be released.")] = False,
     force: Annotated[
         bool,
-        typer.Option("--force", help="Release a real dump without a recorded copy, or a file that cannot be checked."),
+        typer.Option(
+            "--force", help="Release a real dump without a recorded copy, or skip a check that cannot be made."
+        ),
     ] = False,
     request_id: RequestIdOption = None,
 ) -> None:

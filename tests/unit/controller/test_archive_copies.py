@@ -94,9 +94,10 @@ class Surface:
         self.health = ArchiveHealth(store, membership, cells, pool, self.reconciler)
         lookup = FileLookup(self.catalogue, SpanHistory(mirror), pool, self.losses, work, self.reconciler.earlier_files)
         lookup.add_handlers(self.router)
-        ReleaseService(
-            store, membership, cells, clock, lookup, self.losses, lambda: self.has_unrecorded_alert
-        ).add_handlers(self.router)
+        self.alerts = SimpleNamespace(
+            may_have_unrecorded_alerts=lambda: self.has_unrecorded_alert, find_silent_holders=AsyncMock(return_value=[])
+        )
+        ReleaseService(store, membership, cells, clock, lookup, self.losses, self.alerts).add_handlers(self.router)
 
     async def report_copies(self, file, *states):
         for view, state in zip(self.views, states, strict=False):

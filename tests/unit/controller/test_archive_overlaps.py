@@ -135,3 +135,20 @@ async def test_nothing_is_released_while_an_alert_is_not_recorded():
     with pytest.raises(RefusedError, match="alert"):
         await surface.router.dispatch_message(None, ReleaseArchiveFiles(FileSelection((FILE.name,)), "admin", "test"))
     assert await surface.read_stored_files() == [FILE]
+
+
+@pytest.mark.parametrize(("has_dump_stream", "is_forced"), [(True, False), (True, True), (False, False)])
+@run_in_loop
+async def test_file_that_a_dump_may_need_is_not_released_while_alert_holders_are_silent(has_dump_stream, is_forced):
+    surface = await create_surface_with_trimmed_file()
+    await surface.catalogue.load_files()
+    slots = (build_slot(0, "m1"),) if has_dump_stream else ()
+    surface.membership.set_spec(replace(surface.membership.spec, slots=slots))
+    surface.alerts.find_silent_holders.return_value = ["s1", "s2"]
+    request = ReleaseArchiveFiles(FileSelection((FILE.name,)), "admin", "test", is_forced=is_forced)
+    if has_dump_stream and not is_forced:
+        with pytest.raises(RefusedError, match=r"s1.*s2.*alert"):
+            await surface.router.dispatch_message(None, request)
+        assert await surface.read_stored_files() == [FILE]
+    else:
+        assert (await surface.router.dispatch_message(None, request)).released

@@ -54,7 +54,7 @@ class MarkCopiedResult(ResponseModel):
 
 
 class ReleaseRequest(FilesRequest):
-    """Without `force`, it is refused if a real dump has no recorded off-site copy, or no copy can be checked."""
+    """Without `force`, it is refused if a real dump has no recorded off-site copy, or a check cannot be made."""
 
     reason: NonBlankText
     dry_run: bool = False

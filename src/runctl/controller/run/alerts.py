@@ -11,11 +11,11 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.frontend.clock import DetectorClock
 from runctl.model.control import Alert
-from runctl.model.identifiers import DumpNumber
+from runctl.model.identifiers import DumpNumber, NodeKind
 from runctl.model.ticks import MIN_TICK, to_ticks
-from runctl.node.held_alerts import CALL_TIMEOUT_S, fetch_unrecorded_alerts
+from runctl.node.held_alerts import CALL_TIMEOUT_S, call_agent, fetch_unrecorded_alerts
 from runctl.node.signals import Signal
-from runctl.protocol.runs import AlertLookup, AlertStatusList, LookUpAlert, ReportAlerts
+from runctl.protocol.runs import AlertLookup, AlertStatusList, GetUnrecordedAlerts, LookUpAlert, ReportAlerts
 from runctl.runs.alert_commit import ALERT_ID_RETENTION_S, commit_held_alert
 from runctl.runs.dumps import sort_acceptances
 from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
@@ -73,6 +73,21 @@ class AlertRecorder:
                 return None
             self._last_query_time = start_time
         return list(self._unrecorded)
+
+    async def find_silent_holders(self) -> list[str]:
+        """Return the servers that may together hold an acknowledged alert of which no other agent knows.
+
+        A writer confirms an alert only through storage nodes in `replica_count` racks, which pass it to their agents.
+        """
+        spec, absent_nodes = self._membership.spec, self._store.directives.absent_nodes
+        servers = {node.server.name for node in spec.list_nodes(NodeKind.STORAGE) if node.name not in absent_nodes}
+        agents = [agent for agent in spec.list_nodes(NodeKind.AGENT) if agent.server.name in servers]
+        calls = (call_agent(self._peers, agent.address, GetUnrecordedAlerts()) for agent in agents)
+        replies = await asyncio.gather(*calls)
+        self._add_alerts(sort_acceptances({alert for reply in replies if reply for alert in reply.alerts}))
+        silent = [agent.server for agent, reply in zip(agents, replies, strict=True) if reply is None]
+        has_copyset = len({server.rack for server in silent}) >= spec.replica_count
+        return sorted(server.name for server in silent) if has_copyset else []
 
     async def may_have_dump(self) -> bool:
         """Return whether maintenance must wait for a dump, which etcd may not have recorded yet."""

@@ -237,7 +237,7 @@ class RunTerm(ActiveTerm):
             self.watchdog,
             self.work,
             self._own_mirror,
-            alerts.may_have_unrecorded_alerts,
+            alerts,
         )
         self._condition_sources.append(archive.health.list_conditions)
         self._disk_sources.append(archive.health.list_disks)

@@ -9,12 +9,12 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import astuple
 
 from runctl.controller.disk_health import classify_disk
+from runctl.controller.run.alerts import AlertRecorder
 from runctl.controller.run.archive.archivers import ArchiverPool
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
@@ -77,7 +77,7 @@ class ArchiveReconciler:
     _work: WorkQueue
     # It holds ARCHIVE_LOSSES.
     _loss_mirror: Mirror
-    _may_have_unrecorded_alerts: Callable[[], bool]
+    _alerts: AlertRecorder
 
     def __post_init__(self) -> None:
         store, membership, cells = self._store, self._membership, self._cells
@@ -109,9 +109,9 @@ class ArchiveReconciler:
             lambda: recovery.is_catalogue_complete,
         )
         lookup.add_handlers(self._router)
-        ReleaseService(
-            store, membership, cells, self._clock, lookup, self._losses, self._may_have_unrecorded_alerts
-        ).add_handlers(self._router)
+        ReleaseService(store, membership, cells, self._clock, lookup, self._losses, self._alerts).add_handlers(
+            self._router
+        )
 
     async def run(self) -> None:
         await asyncio.sleep(_START_DELAY_S)

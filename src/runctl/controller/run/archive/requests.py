@@ -2,13 +2,13 @@
 
 import asyncio
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from runctl.controller.archive_planning import Span, list_overlapping_spans
 from runctl.controller.command_guard import begin_command
+from runctl.controller.run.alerts import AlertRecorder
 from runctl.controller.run.archive.lookup import FileLookup
 from runctl.controller.run.archive.losses import ArchiveLossRecorder
 from runctl.controller.run.cells import CellMonitor
@@ -20,7 +20,7 @@ from runctl.model.archive import ArchiveFile, FileState, iterate_log_ranges
 from runctl.model.health import format_names
 from runctl.model.schedule import compute_max_lookback_s
 from runctl.model.spec import FIRST_CELL
-from runctl.model.ticks import to_seconds
+from runctl.model.ticks import Tick, to_seconds
 from runctl.protocol.archive import (
     CheckArchived,
     FilePlan,
@@ -44,7 +44,7 @@ class ReleaseService:
     _clock: DetectorClock
     _lookup: FileLookup
     _losses: ArchiveLossRecorder
-    _may_have_unrecorded_alerts: Callable[[], bool]
+    _alerts: AlertRecorder
 
     def __post_init__(self) -> None:
         self._catalogue, self._history = self._lookup.catalogue, self._lookup.history
@@ -91,9 +91,12 @@ class ReleaseService:
 
     async def _release_files(self, _: Connection, request: ReleaseArchiveFiles) -> ReleasedFiles:
         await self._wait_until_writable()
+        # The look-back hold covers the alerts that are accepted after this tick, and so may miss the query.
+        query_tick = self._clock.get_confirmed_tick()
+        silent_servers = await self._alerts.find_silent_holders()
         async with self._catalogue.lock:
             # An alert that has waited for etcd can reach further back than the look-back hold.
-            if self._may_have_unrecorded_alerts():
+            if self._alerts.may_have_unrecorded_alerts():
                 raise RefusedError("an alert may not be recorded yet, and may need the files; try again", "unavailable")
             result = ReleasedFiles([], {})
             uncopied_names, unchecked_names = [], []
@@ -102,7 +105,7 @@ class ReleaseService:
                 reason = _describe_unselected_span(file, spans, request.selection)
                 if not reason and self._lacks_offsite_copy(file, spans):
                     uncopied_names.append(file.name)
-                if reason := reason or self._describe_lookback_hold(file):
+                if reason := reason or self._describe_lookback_hold(file, query_tick):
                     result.kept[file.name] = reason
                 elif file.state is not FileState.WITHDRAWN:
                     result.released.append(replace(file, state=self._losses.choose_release_state(file.name)))
@@ -119,8 +122,15 @@ class ReleaseService:
                     f"no copy of {format_names(unchecked_names)} can be checked, but one may be intact, and a release "
                     "would record the data as lost; see `runctl status`, or use --force to give the files up"
                 )
+            may_miss_alert = bool(silent_servers) and any(map(self._has_dump_stream, result.released))
+            if may_miss_alert and not request.is_forced:
+                raise RefusedError(
+                    f"the agents of {format_names(silent_servers)} do not answer, and may hold an alert whose dump "
+                    "needs the files; restore those servers or `runctl declare-lost` them, or use --force"
+                )
             note = " (forced, without a recorded off-site copy)" if uncopied_names else ""
             note += " (forced, although an unchecked copy may be intact)" if unchecked_names else ""
+            note += " (forced, although silent agents may hold an alert)" if may_miss_alert else ""
             if not request.is_dry_run:
                 suffix = f": {request.reason}{note}"
                 await self._commit_files(result.released, "files_released", request.operator, "released ", suffix)
@@ -152,14 +162,17 @@ class ReleaseService:
         for cell in sorted({self._membership.spec.cells_by_slot.get(slot, FIRST_CELL) for slot in span.slots}):
             await self._cells.call_cell(cell, request)
 
-    def _describe_lookback_hold(self, file: ArchiveFile) -> str:
-        spec = self._membership.spec
-        present_tick = self._clock.get_confirmed_tick() or file.end_tick
-        remaining_s = compute_max_lookback_s(spec) - to_seconds(present_tick - file.end_tick)
-        slots = (spec.slots_by_id.get(log_range.slot) for log_range in iterate_log_ranges(file.stream, file.ranges))
-        if remaining_s > 0 and any(slot and slot.dump_stream is file.stream for slot in slots):
+    def _describe_lookback_hold(self, file: ArchiveFile, present_tick: Tick | None) -> str:
+        age_s = to_seconds((present_tick or file.end_tick) - file.end_tick)
+        remaining_s = compute_max_lookback_s(self._membership.spec) - age_s
+        if remaining_s > 0 and self._has_dump_stream(file):
             return f"the look-back of a late alert can reach it for another {math.ceil(remaining_s)} s"
         return ""
+
+    def _has_dump_stream(self, file: ArchiveFile) -> bool:
+        slots_by_id = self._membership.spec.slots_by_id
+        slots = (slots_by_id.get(log_range.slot) for log_range in iterate_log_ranges(file.stream, file.ranges))
+        return any(slot and slot.dump_stream is file.stream for slot in slots)
 
 
 def _describe_unselected_span(file: ArchiveFile, spans: list[Span], selection: FileSelection) -> str:
