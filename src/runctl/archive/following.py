@@ -9,8 +9,9 @@ from functools import partial
 from typing import NamedTuple
 
 from runctl.archive.background_reads import BackgroundReads
-from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog
+from runctl.archive.source import DataSource, LostRangeError, ReleasedRangeError, SavedLog, UnreadableFileError
 from runctl.log.reader import UnreadableRangeError
+from runctl.model.archive import ArchiveFile
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import MAX_TICK, Tick, clip_ranges, subtract_ranges
@@ -140,7 +141,7 @@ class SavedBatchReader:
         """Return prefixes of the readable parts of `unread`. Later ticks pass an archived range only if that fails."""
 
         async def read_archived_ranges() -> list[Block]:
-            return (await _read_oldest_ranges(logs, archived, _read_prefix)).blocks
+            return (await _read_oldest_ranges(logs, archived, partial(_read_past_unreadable_files, []))).blocks
 
         archived: list[LogRange] = []
         underground: list[LogRange] = []
@@ -207,7 +208,27 @@ async def _read_oldest_ranges(
     return SavedBatch(batch, is_partial)
 
 
-async def _read_prefix(log: SavedLog, log_range: LogRange) -> list[Block]:
+async def _read_past_unreadable_files(
+    unreadable_files: list[ArchiveFile], log: SavedLog, log_range: LogRange
+) -> list[Block]:
+    """Return the first readable blocks. A batch's logs share `unreadable_files`, so each file costs one timeout."""
+    slot, stream, start_tick, end_tick = log_range
+    while True:
+        parts = (file.find_range(slot) for file in unreadable_files if file.stream is stream)
+        remaining = subtract_ranges(
+            [(start_tick, end_tick)], [(part.start_tick, part.end_tick) for part in parts if part]
+        )
+        if not remaining:
+            return []
+        file_count = len(unreadable_files)
+        blocks = await _read_prefix(log, LogRange(slot, stream, *remaining[0]), unreadable_files.append)
+        if blocks or len(unreadable_files) == file_count:
+            return blocks
+
+
+async def _read_prefix(
+    log: SavedLog, log_range: LogRange, on_unreadable_file: Callable[[ArchiveFile], None] = lambda _: None
+) -> list[Block]:
     slot, stream, start_tick, end_tick = log_range
     try:
         return await log.read_blocks(start_tick, end_tick)
@@ -217,4 +238,6 @@ async def _read_prefix(log: SavedLog, log_range: LogRange) -> list[Block]:
         return [build_gap_block(slot, stream, Gap(start_tick, error.end_tick, GapReason.RELEASED))]
     except (UnreadableRangeError, TransportError) as error:
         logger.warning("a follower cannot read %s yet: %s", log_range, error)
+        if isinstance(error, UnreadableFileError):
+            on_unreadable_file(error.file)
         return []

@@ -42,6 +42,14 @@ class ReleasedRangeError(UnreadableRangeError):
         self.end_tick = log_range.end_tick
 
 
+class UnreadableFileError(UnreadableRangeError):
+    """No copy of the archive file that holds the start of the range has answered."""
+
+    def __init__(self, file: ArchiveFile, log_range: LogRange, causes: str) -> None:
+        super().__init__(f"no copy of archive file {file.name} returned {log_range} ({causes})")
+        self.file = file
+
+
 class LostRangeError(UnreadableRangeError):
     """The range was trimmed underground, and every copy of its archive file was destroyed."""
 
@@ -241,4 +249,4 @@ class SavedLog:
                 failures.append(f"{copy.server}: the reply is corrupt")
             read_ahead.locations.pop(name, None)
         causes = "; ".join(failures) or "no archiver has reported an intact copy"
-        raise UnreadableRangeError(f"no copy of archive file {name} returned {log_range} ({causes})")
+        raise UnreadableFileError(location.file, log_range, causes)
