@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from runctl.controller import starvation
 from runctl.model.identifiers import NodeKind
 from tests.simulation import control_faults
 from tests.simulation.health_checks import run_health_script
@@ -11,6 +12,7 @@ from tests.simulation.lending import power_off_servers, read_owner_servers
 from tests.simulation.virtual_cluster import CONTROLLER_KINDS, use_two_cells
 
 TAKEOVER_LIMIT_S = 3.0
+PROBE_CPU_TIME_S = 0.04
 
 
 def stop_periodically(cluster, names):
@@ -103,5 +105,35 @@ def test_standby_that_was_starved_earlier_takes_over(cell):
         for _ in stop_periodically(cluster, [name]):
             await asyncio.sleep(TAKEOVER_LIMIT_S)
             assert cluster.read_term(cell).node != name
+
+    run_health_script(play_script)
+
+
+def limit_to_share(cluster, names, cpu_share):
+    """The processes run for `cpu_share` of every 100 ms."""
+    costs = control_faults.limit_cpu(cluster, names, cpu_share=1.0)
+    return zip(costs, control_faults.throttle_nodes(cluster, names, running_s=0.1 * cpu_share), strict=True)
+
+
+@pytest.mark.parametrize(("active_share", "expects_handover"), [(0.02, True), (0.15, False)])
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_limited_standby_takes_over_only_with_several_times_the_share(
+    cell, active_share, expects_handover, monkeypatch
+):
+    # Each step of a probe costs one callback.
+    monkeypatch.setattr(starvation, "PROBE_STEP_COUNT", round(PROBE_CPU_TIME_S / control_faults.CALLBACK_COST_S))
+    monkeypatch.setattr(starvation, "PROBE_STEP_ADDITION_COUNT", 0)
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        name = cluster.read_term(cell).node
+        for _ in limit_to_share(cluster, [other for other in cluster.list_controllers(cell) if other != name], 0.15):
+            await asyncio.sleep(3)
+            for _ in limit_to_share(cluster, [name], active_share):
+                await asyncio.sleep(TAKEOVER_LIMIT_S)
+                term = cluster.read_term(cell)
+                assert (term.node != name) == expects_handover
+                await asyncio.sleep(40)
+                assert cluster.read_term(cell) == term
 
     run_health_script(play_script)

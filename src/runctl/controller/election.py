@@ -1,5 +1,6 @@
 """When a standby should try to raise the term. The compare-and-swap makes any answer safe; this one avoids duels."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -91,9 +92,13 @@ class Election:
         return now > WARM_UP_S and now - self._confirmed_time > timeout_s and not is_confirmed_by_peer
 
 
-def has_healthy_successor(peers: Sequence[PeerHeartbeat], alive_count: int) -> bool:
-    """Return whether one of `peers` has CPU time, and hears about `alive_count` daemons or more."""
+def has_healthy_successor(peers: Sequence[PeerHeartbeat], alive_count: int, min_cpu_fraction: float = math.inf) -> bool:
+    """Return whether one of `peers` has CPU time, and hears about `alive_count` daemons or more.
+
+    A peer that was recently starved counts only if its probes got `min_cpu_fraction` of a core.
+    """
     return any(
-        not peer.heartbeat.was_recently_starved and peer.heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count
-        for peer in peers
+        (not heartbeat.was_recently_starved or heartbeat.cpu_fraction >= min_cpu_fraction)
+        and heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count
+        for heartbeat, _ in peers
     )

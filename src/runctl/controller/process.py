@@ -86,10 +86,12 @@ class Controller(Router, ABC, Generic[DetectorT]):
     def _compute_campaign_delay(self, peers: list[PeerHeartbeat]) -> float:
         """Return the head start that this controller gives to `peers` that would serve the term better."""
         is_draining = self._node.node.server.name in self._membership.draining_servers
-        is_starved = self._starvation.was_recently_starved and has_healthy_successor(
-            peers, self._membership.alive_count
-        )
+        is_starved = self._starvation.was_recently_starved and self._has_faster_successor(peers)
         return CAMPAIGN_DELAY_S if is_draining or is_starved else 0.0
+
+    def _has_faster_successor(self, peers: list[PeerHeartbeat]) -> bool:
+        min_cpu_fraction = self._starvation.compute_successor_cpu_fraction()
+        return has_healthy_successor(peers, self._membership.alive_count, min_cpu_fraction)
 
     async def run(self) -> None:
         listener = await self._node.network.listen(self._node.node.address, self)
@@ -222,7 +224,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
     def _needs_cpu_probe(self) -> bool:
         """A standby probes as soon as the active controller is starved, which is before it would take over."""
         if self._starvation.was_recently_starved:
-            return not self._starvation.is_starved
+            return True
         record = self._terms.values.get(self._term_key)
         return any(
             peer.heartbeat.was_recently_starved and record and peer.heartbeat.node == record.node
@@ -231,9 +233,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
 
     def _should_yield_term(self) -> bool:
         """An active controller yields by ceasing to claim its term, and works on until a standby has taken over."""
-        return self._starvation.is_starved and has_healthy_successor(
-            self._list_peer_reports(), self._membership.alive_count
-        )
+        return self._starvation.is_starved and self._has_faster_successor(self._list_peer_reports())
 
     def _is_polled(self) -> bool:
         """Return whether an active run controller asks this controller for summaries."""
@@ -253,6 +253,7 @@ class Controller(Router, ABC, Generic[DetectorT]):
             marks=self.rollback_detector.state.marks,
             was_recently_starved=self._starvation.was_recently_starved,
             is_polled=self._is_polled(),
+            cpu_fraction=self._starvation.compute_cpu_fraction(),
         )
         self._node.network.send_datagram([member.node.address for member in self._membership.peers], heartbeat)
 

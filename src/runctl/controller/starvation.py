@@ -5,8 +5,9 @@ it seconds. Only the controller itself can tell. Its timers fire late, and its o
 A controller that is merely busy is late too, but its CPU time explains that, and a successor would be just as busy.
 
 A standby needs little CPU time, so its timers can be on time under a limit that would starve it as the active one.
-Controllers that are all limited would then pass the term around forever. So while any of them is starved, the others
-probe: they compute for a moment, and measure what share of a core they get.
+Controllers that are all limited would then pass the term around forever. So while the active one is starved, all of
+them probe: they compute for a moment, and measure what share of a core they get. A standby that is limited too is
+still the better controller if its share is several times as large.
 """
 
 import asyncio
@@ -30,6 +31,10 @@ MIN_PROBE_CPU_FRACTION = 0.25
 PROBE_INTERVAL_S = 2.0
 # A process has recovered once it has not been starved for this long, and has passed the probes of that time.
 RECOVERY_DELAY_S = 6.0
+# A limited successor needs this fraction of a core, and this multiple of the active controller's. Two probes under the
+# same limit can differ by a factor of 2, because they last only two periods of a cgroup's quota.
+MIN_SUCCESSOR_CPU_FRACTION = 0.05
+MIN_SUCCESSOR_CPU_RATIO = 3.0
 
 
 class Interval(NamedTuple):
@@ -37,6 +42,11 @@ class Interval(NamedTuple):
     cpu_time_s: float
     # The time for which the process was due to run and did not.
     wait_s: float
+
+
+class ProbeResult(NamedTuple):
+    end_time: float
+    cpu_fraction: float
 
 
 class StarvationDetector:
@@ -47,6 +57,8 @@ class StarvationDetector:
         self._sample_time: float | None = None
         self._cpu_time_s = 0.0
         self._starved_time = -math.inf
+        # Those of the last RECOVERY_DELAY_S.
+        self._probes: deque[ProbeResult] = deque()
         self.is_starved = False
         self.was_recently_starved = False
 
@@ -61,6 +73,18 @@ class StarvationDetector:
         if self.is_starved:
             self._starved_time = now
         self.was_recently_starved = now - self._starved_time < RECOVERY_DELAY_S
+        while self._probes and now - self._probes[0].end_time > RECOVERY_DELAY_S:
+            self._probes.popleft()
+
+    def compute_cpu_fraction(self) -> float:
+        """Return the mean fraction of a core that the recent probes got, or 0 if there was no probe."""
+        return sum(probe.cpu_fraction for probe in self._probes) / max(1, len(self._probes))
+
+    def compute_successor_cpu_fraction(self) -> float:
+        """Return the fraction of a core with which a limited peer would serve the term better than this process."""
+        if not self._probes:
+            return math.inf
+        return max(MIN_SUCCESSOR_CPU_FRACTION, MIN_SUCCESSOR_CPU_RATIO * self.compute_cpu_fraction())
 
     async def probe_cpu_share(self, read_cpu_time: Callable[[], float]) -> None:
         """A failed probe sets `was_recently_starved` with the next sample."""
@@ -70,9 +94,11 @@ class StarvationDetector:
             sum(range(PROBE_STEP_ADDITION_COUNT))
             await asyncio.sleep(0)
             if (duration_s := get_time() - start_time) > PROBE_TIMEOUT_S:
-                if read_cpu_time() - start_cpu_time_s < MIN_PROBE_CPU_FRACTION * duration_s:
-                    self._starved_time = get_time()
-                return
+                break
+        cpu_fraction = (read_cpu_time() - start_cpu_time_s) / duration_s if duration_s else 1.0
+        self._probes.append(ProbeResult(get_time(), cpu_fraction))
+        if duration_s > PROBE_TIMEOUT_S and cpu_fraction < MIN_PROBE_CPU_FRACTION:
+            self._starved_time = get_time()
 
     def _add_interval(self, duration_s: float, cpu_time_s: float) -> None:
         wait_s = max(0.0, duration_s - self._sample_interval_s - cpu_time_s)

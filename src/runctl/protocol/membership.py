@@ -100,10 +100,12 @@ class ControllerHeartbeat(Heartbeat):
     # The number of daemons that the sender hears.
     alive_count: int = 0
     marks: HighWaterMarks = HighWaterMarks()
-    # If true, a starved controller gains nothing by handing its term to the sender.
+    # If true, a starved controller hands its term to the sender only if `cpu_fraction` is several times its own.
     was_recently_starved: bool = False
     # From a cell's controller: an active run controller reaches it.
     is_polled: bool = False
+    # The mean fraction of a core that the sender's recent probes got, or 0 if it has not probed.
+    cpu_fraction: float = 0.0
 
 
 class NodeExit(Message):
