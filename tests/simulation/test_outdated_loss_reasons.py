@@ -9,13 +9,21 @@ from msgspec.structs import replace
 from runctl.etcd.keys import LOSSES
 from runctl.frontend.witnesses import FrontendWitnesses
 from runctl.model.identifiers import Stream
+from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
 from runctl.readout import daemon
 from runctl.sim.faults import FaultKind
-from tests.simulation.faults import cut_links, hold_frontend_fault, list_hosts, lose_all_power
-from tests.simulation.health_checks import run_health_script
+from tests.simulation.faults import (
+    cut_links,
+    hold_frontend_fault,
+    list_hosts,
+    list_writers,
+    lose_all_power,
+    restart_nodes,
+)
+from tests.simulation.health_checks import restart_active_controllers, run_health_script
 from tests.simulation.scenario import run_script, wait_until
-from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
+from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump
 from tests.simulation.virtual_cluster import FRONTEND
 
 
@@ -53,6 +61,24 @@ def test_tick_that_left_the_ring_before_an_outage_is_not_attributed_to_it():
         for _ in cut_links(cluster, [FRONTEND.host], list_hosts(cluster)):
             await wait_until(lambda: capture.outage_range)
         assert expiring_tick - to_ticks(0.2) < capture.outage_range[0] <= expiring_tick
+
+    run_health_script(play_script)
+
+
+def test_reason_of_a_frontend_gap_in_a_lookback_outlives_the_writers_and_the_controller():
+    """The gap is pending until the ticks before the dump have left the ring, and the new writers cannot read it."""
+
+    async def play_script(cluster, operator):
+        for _ in hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, slots=[SLOT]):
+            await asyncio.sleep(1)
+        await asyncio.sleep(cluster.spec.dump.pretrigger_s - 0.5)
+        await operator.send_alert()
+        dump = read_last_dump(cluster)
+        await wait_until(lambda: cluster.get_oldest_tick() > dump.start_tick - to_ticks(0.3))
+        restart_nodes(cluster, list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY))
+        restart_active_controllers(cluster)
+        await wait_until(lambda: read_last_dump(cluster).is_settled, 30)
+        assert [gap.reason for gap in await list_dump_gaps(cluster, operator, dump, [Stream.RAW])] == ["frontend_down"]
 
     run_health_script(play_script)
 

@@ -45,6 +45,8 @@ MIN_SKIPPED_COUNT = 8
 # losses. So it fits in an etcd transaction, however long the control plane was down. It also examines only about this
 # many entries of each input, so it does not block the controller's event loop.
 MAX_CHANGE_COUNT = 1000
+# This bounds the size of a slot's record. The oldest of `LogState.frontend_gaps` are kept, because they expire first.
+MAX_FRONTEND_GAP_COUNT = 32
 
 
 class LogFacts(Struct, kw_only=True):
@@ -307,8 +309,24 @@ def _close_holes(
         decision.is_urgent = True
         skipped = subtract_ranges(skipped, clip_ranges(facts.requested, MIN_TICK, limit_tick))
         skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]
-    record.logs[stream] = LogState(final_tick, _finalize_epochs(decision, stream, facts, final_tick), tuple(skipped))
+    frontend_gaps = _list_frontend_gaps(state, facts, subtract_ranges(holes, closable), final_tick)
+    decision.is_urgent |= bool(subtract_ranges(frontend_gaps, state.frontend_gaps))
+    final_epoch = _finalize_epochs(decision, stream, facts, final_tick)
+    record.logs[stream] = LogState(final_tick, final_epoch, tuple(skipped), tuple(frontend_gaps))
     return fence_tick
+
+
+def _list_frontend_gaps(
+    state: LogState, facts: LogFacts, open_holes: list[TickRange], final_tick: Tick
+) -> list[TickRange]:
+    """Return the new value of `state.frontend_gaps`. `open_holes` are the holes that cannot be fenced yet.
+
+    A gap in a dump's look-back waits for seconds, because a fence would also refuse the ticks before the dump, which
+    another alert may request. Its writers and the controller can all restart in that time.
+    """
+    reported = list_gap_ranges(gap for gap in facts.reported_losses if gap.reason is GapReason.FRONTEND_DOWN)
+    ranges = merge_ranges([*state.frontend_gaps, *intersect_ranges(reported, open_holes)])
+    return clip_ranges(ranges, final_tick, MAX_TICK)[:MAX_FRONTEND_GAP_COUNT]
 
 
 def _find_rebuilt_tick(

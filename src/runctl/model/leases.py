@@ -56,6 +56,9 @@ class LogState(Struct, frozen=True, array_like=True, gc=False):
     final_epoch: Epoch = Epoch(0)
     # The most recent `not_requested` ranges, which a late alert may turn into losses.
     skipped: tuple[TickRange, ...] = ()
+    # Holes that a writer has reported as `frontend_down`, and that cannot be fenced yet. When they have left the ring,
+    # a new writer cannot learn that reason from the front-end.
+    frontend_gaps: tuple[TickRange, ...] = ()
 
 
 class SlotRecord(Struct, frozen=True, omit_defaults=True):

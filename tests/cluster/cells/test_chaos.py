@@ -1,13 +1,6 @@
-import pytest
-
 from tests.support.cli import run_cli_json
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="a dump just after a front-end's restart can lose its first ticks as ring_overrun if writers fail too",
-)
 def test_short_chaos_run_on_two_cells_breaks_no_promise(tmp_path):
     arguments = ("bench", "chaos", "--profile", "two-cells", "--faults", 25, "--seed", 1, "--directory", tmp_path)
     [trial] = run_cli_json(None, *arguments, timeout_s=500)["trials"]

@@ -10,7 +10,7 @@ from runctl.agent.alerts import load_alerts
 from runctl.agent.cache import FILE_NAME
 from runctl.api_server.commands import _decode_result
 from runctl.capacity.tables import RATES
-from runctl.etcd.keys import DIRECTIVES, LOANS
+from runctl.etcd.keys import DIRECTIVES, LOANS, SLOTS
 from runctl.etcd.shift_tables import COMMANDS
 from runctl.model.identifiers import Address
 from runctl.model.ticks import to_ticks
@@ -62,3 +62,8 @@ def test_loan_without_the_added_fields_is_readable():
 
 def test_run_keeps_queue_number():
     assert read_sample_record("run_from_queue.json", RUNS, RUNS.build_key(2)).queue_number == 7
+
+
+def test_log_state_keeps_frontend_gaps():
+    record = read_sample_record("frontend_gaps.json", SLOTS, SLOTS.build_key(1))
+    assert record.logs["raw"].frontend_gaps == ((2000, 3000),)

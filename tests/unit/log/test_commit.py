@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.log.commit import LogFacts, decide_slot
+from runctl.log.commit import MAX_FRONTEND_GAP_COUNT, LogFacts, decide_slot
 from runctl.log.fencing import compute_fenced_tick
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges, merge_gaps
@@ -53,6 +53,22 @@ def test_loss_is_committed_as_far_as_every_copyset_is_fenced():
     decision = decide_log(STEADY, build_answers("ab", STEADY, 20), **EXPIRED_HOLE)
     assert (get_final_tick(decision), decision.fence) == (30, None)
     assert decision.losses == {STREAM: [Gap(10, 20, GapReason.RING_OVERRUN)]}
+
+
+def test_frontend_gap_behind_a_fillable_hole_is_recorded_once_and_until_it_is_final():
+    facts = {"reported_losses": [Gap(10, 20, GapReason.FRONTEND_DOWN)]}
+    decision = decide_log(STEADY, **facts)
+    assert (decision.record.logs[STREAM].frontend_gaps, decision.is_urgent) == (((10, 20),), True)
+    record = decision.record
+    assert not decide_log(record, **facts).is_urgent
+    decision = decide_log(record, build_answers("ab", record, 20), expired_tick=10, **facts)
+    assert (get_final_tick(decision), decision.record.logs[STREAM].frontend_gaps) == (20, ())
+
+
+def test_only_the_oldest_frontend_gaps_are_recorded():
+    gaps = [Gap(tick, tick + 1, GapReason.FRONTEND_DOWN) for tick in range(1, 4 * MAX_FRONTEND_GAP_COUNT, 2)]
+    state = decide_log(STEADY, reported_losses=gaps).record.logs[STREAM]
+    assert list(state.frontend_gaps) == list_gap_ranges(gaps[:MAX_FRONTEND_GAP_COUNT])
 
 
 def test_fence_that_was_sent_before_a_grant_closes_no_hole():

@@ -21,7 +21,7 @@ from runctl.model.extents import (
     select_extents,
 )
 from runctl.model.frontend_faults import FrontendFault
-from runctl.model.gaps import Gap, clip_gaps, merge_gaps
+from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.leases import SlotRecord, Writer, WriterRole
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
@@ -83,7 +83,9 @@ class ProgressTable:
         # Each gets every new report, after `reports` has the entries that no other writer's take precedence over.
         self.listeners: list[Callable[[ReportProgress], None]] = []
         table.lease_listeners.append(self._withdraw_confirmation)
-        table.record_listeners.append(self._discard_final_ticks)
+        table.record_listeners.append(self._apply_log_states)
+        for record in table.records.values():
+            self._apply_log_states(SlotRecord(record.slot), record)
 
     def add_extents(self, slot: SlotId, stream: Stream, extents: list[Extent]) -> None:
         self.extents[slot, stream] = extend_extents(self.extents[slot, stream], extents)
@@ -248,8 +250,10 @@ class ProgressTable:
         if old.owner and old.owner.node in self._confirmed_slots:
             self._confirmed_slots[old.owner.node].discard(old.slot)
 
-    def _discard_final_ticks(self, _old: SlotRecord, record: SlotRecord) -> None:
+    def _apply_log_states(self, _old: SlotRecord, record: SlotRecord) -> None:
+        """Discard the reports of final ticks, and add the gaps that were reported in earlier terms."""
         for stream, state in record.logs.items():
             log = record.slot, stream
             self.extents[log] = clip_extents(self.extents[log], state.final_tick, MAX_TICK)
-            self.losses[log] = clip_gaps(self.losses[log], state.final_tick, MAX_TICK)
+            gaps = [Gap(*tick_range, GapReason.FRONTEND_DOWN) for tick_range in state.frontend_gaps]
+            self.losses[log] = clip_gaps(merge_gaps(self.losses[log] + gaps), state.final_tick, MAX_TICK)
