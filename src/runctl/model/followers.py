@@ -130,14 +130,28 @@ def merge_slot_epochs(slots: Iterable[SlotId], sources: Sequence[Mapping[SlotId,
 def assign_slots(slots: Iterable[SlotId], replica_count: int) -> dict[SlotId, int]:
     """Return each slot's replica index. Neighbours go to different replicas, so each has a part of every module.
 
-    A slot's own number decides, so that adding or removing another moves no slot: two replicas can get the same
-    records during a move. Only numbers that this would divide unevenly, such as all even ones, go by their position.
+    A slot's own number decides, so that adding or removing another moves no slot, which would leave its state behind.
+    Only numbers that this would divide unevenly, such as all even ones, go by their position.
     """
     assignment = {slot: slot % replica_count for slot in sorted(slots)}
     largest_count = max(Counter(assignment.values()).values(), default=0)
     if largest_count <= MAX_SHARE_FACTOR * math.ceil(len(assignment) / replica_count):
         return assignment
     return {slot: position % replica_count for position, slot in enumerate(assignment)}
+
+
+def find_slots_of_other_versions(checkpoints: Mapping[int, Checkpoint], version_digest: str) -> dict[SlotId, int]:
+    """Return the slots that a replica of another version follows, with its index.
+
+    That version may select other slots, and so divide them differently. Its replica then keeps following a slot that
+    this version assigns to another, which must not take it before the rollout has replaced that replica.
+    """
+    return {
+        slot: index
+        for index, checkpoint in checkpoints.items()
+        if checkpoint.version_digest not in (version_digest, "")
+        for slot in checkpoint.unread.keys() - checkpoint.held_slots
+    }
 
 
 def redistribute_slots(

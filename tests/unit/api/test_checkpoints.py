@@ -1,5 +1,7 @@
 """Checkpoints through a real API server, and the handover of slots between replicas."""
 
+import itertools
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -20,15 +22,15 @@ from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
 POSITION = {0: [(5, 10), (20, MAX_TICK)], 12: [(30, MAX_TICK)]}
 
 
-def build_placement(api, epoch, process=None):
-    record = ReplicaRecord(process=process or api.spec.processes[0], index=0, server="s1", epoch=epoch)
-    return Transaction({}, {REPLICAS.build_key("dqm-0"): REPLICAS.encode(record)})
+def build_placement(api, epoch, process=None, index=0):
+    record = ReplicaRecord(process=process or api.spec.processes[0], index=index, server="s1", epoch=epoch)
+    return Transaction({}, {REPLICAS.build_key(record.name): REPLICAS.encode(record)})
 
 
-def place_replica(api, epoch, process=None):
-    api.run_coroutine(api.store.commit(build_placement(api, epoch, process)))
+def place_replica(api, epoch, process=None, index=0):
+    api.run_coroutine(api.store.commit(build_placement(api, epoch, process, index)))
     key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
-    return api.create_client(sign_replica_token(key, ReplicaClaims("dqm-0", epoch, "viewer")))
+    return api.create_client(sign_replica_token(key, ReplicaClaims(f"dqm-{index}", epoch, "viewer")))
 
 
 def test_epoch_that_is_replaced_after_its_authentication_cannot_write(api, monkeypatch):
@@ -109,3 +111,30 @@ def test_adding_slots_moves_no_other_slot(slots, replica_count):
 
 def test_slots_with_a_common_stride_are_still_divided_evenly():
     assert sorted(assign_slots(range(0, 16, 2), 2).values()) == [0] * 4 + [1] * 4
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_no_slot_has_two_replicas_in_a_rollout_that_divides_the_slots_differently(api, is_rolled_back):
+    # Of 12 replicas, one would get slots 2 and 14, so both selections are divided by position.
+    old_version = (api.spec.processes[0], "1,2,14")
+    new_version = (replace(api.spec.processes[0], command=("new",)), "2,14")
+    replicas, followed, epochs = {}, {}, itertools.count(1)
+
+    def save_checkpoint(index, unread):
+        client, slots = replicas[index]
+        followed[index] = client.save_checkpoint(CheckpointRequest(slots=slots, unread=unread)).unread
+        assert not followed.get(0, {}).keys() & followed.get(1, {}).keys()
+
+    def start_replica(index, process, slots):
+        replicas[index] = place_replica(api, next(epochs), process, index), slots
+        save_checkpoint(index, {})
+        for other_index in replicas:
+            save_checkpoint(other_index, followed[other_index])
+
+    for index in range(2):
+        start_replica(index, *old_version)
+        save_checkpoint(index, {slot: [(100 + slot, MAX_TICK)] for slot in followed[index]})
+    start_replica(0, *new_version)
+    start_replica(*((0, *old_version) if is_rolled_back else (1, *new_version)))
+    assert [list(followed[index]) for index in range(2)] == ([[1], [2]] if is_rolled_back else [[2], [14]])
+    assert (followed[0] | followed[1])[2] == [(102, MAX_TICK)]

@@ -31,6 +31,7 @@ from runctl.model.followers import (
     assign_slots,
     collect_good_positions,
     correct_first_positions,
+    find_slots_of_other_versions,
     merge_slot_epochs,
     redistribute_slots,
 )
@@ -79,7 +80,8 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
         else:
             new, transaction = await _plan_handover(context, replica, assignment, new)
-        reply.unread, reply.state = {slot: new.unread[slot] for slot in sorted(share)}, state
+        reply.unread = {slot: new.unread[slot] for slot in sorted(new.unread.keys() - new.held_slots)}
+        reply.state = state
         reply.epochs = new.slot_epochs
         return replace(transaction, compares={**transaction.compares, key: revision})
 
@@ -186,6 +188,12 @@ async def _plan_handover(
     entries = (await context.store.get_range(prefix, compute_prefix_end(prefix))).entries
     old = {parse_replica_key(CHECKPOINTS, key)[1]: CHECKPOINTS.decode(value) for key, value, _ in entries if value}
     stored: dict[int, UnreadRanges] = {index: checkpoint.unread for index, checkpoint in old.items()}
+    replica_count = next((process.replicas for process in context.spec.processes if process.name == name), 0)
+    peers = {index: checkpoint for index, checkpoint in old.items() if replica.index != index < replica_count}
+    followed = find_slots_of_other_versions(peers, reported.version_digest)
+    assignment = {
+        slot: followed.get(slot, index) if index == replica.index else index for slot, index in assignment.items()
+    }
     rollout, _ = await context.read_record(ROLLOUTS, name)
     good_digest = compute_version_digest(rollout.good_version) if rollout and rollout.good_version else ""
     good_positions = collect_good_positions(old.get(replica.index), good_digest)
