@@ -104,3 +104,26 @@ def test_server_that_cannot_know_of_a_duplicate_or_mute_gets_a_dump_of_its_own(m
         assert dump.alerts == (replace(alert, id=expected_id),) and dump.stop_tick == alert.stop_tick
 
     run_script(play_script)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without etcd and a controller, a missed mute or alert ID is unknown"
+)
+@pytest.mark.parametrize("missed_change", ["alert", "mute"])
+def test_server_without_a_control_plane_ignores_a_duplicate_or_muted_alert(missed_change):
+    async def play_script(cluster, operator):
+        first = operator.build_alert(0)
+        with cut_api_server_from_store(cluster) as dispatcher:
+            if missed_change == "alert":
+                await operator.record_alert(first)
+                await wait_until(lambda: not cluster.read_control().dumps)
+            else:
+                await operator.commit_change(lambda change: dumps.mute_source(change, "source", "false alerts"))
+            expected_number = cluster.read_control().last_dump_number
+            with contextmanager(faults.pause_control_plane)(cluster):
+                alert = replace(operator.build_alert(0), id=first.id)
+                await asyncio.gather(dispatcher.dispatch_alert(alert), return_exceptions=True)
+        await asyncio.sleep(5)
+        assert cluster.read_control().last_dump_number == expected_number
+
+    run_script(play_script)
