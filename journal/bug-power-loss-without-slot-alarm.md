@@ -20,3 +20,7 @@ loss would then be wrong.
 **Why `unknown` stays:** The same eight servers were then only partitioned from the others, on a real cluster. After 25 s they were `unknown`, with the alarms
 `controller_isolated` and `slots_no_capacity`, and after the partition no tick was lost. Any rule that calls them `down`, or raises `data_lost`, in
 the power loss would do so here too.
+
+**The alarm's text.** If no writer or too little storage survives, no slot is left without an owner, and `controller_isolated` is again the only alarm. It named
+no consequence. It now says that capture cannot be confirmed and that data may be lost, which is true in both cases. The test is
+`test_power_loss_of_most_servers_raises_an_alarm_that_data_may_be_lost`, and the expected failure for `data_lost` follows it.

@@ -9,6 +9,7 @@ from runctl.controller.run.periodic_records import COMMIT_INTERVAL_S
 from runctl.controller.run.trends import SAMPLE_INTERVAL_S
 from runctl.etcd.keys import EVENTS
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
+from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import FIRST_CELL, ServerSpec
 from runctl.model.ticks import to_seconds
@@ -67,6 +68,39 @@ def test_power_loss_of_most_servers_raises_an_alarm_for_the_slots_without_capaci
         assert "data_lost/run/1" in read_alarms(cluster)
 
     run_health_script(play_script, edit_spec=add_storage_servers)
+
+
+def check_power_loss_of_most_servers(surviving_servers, check_alarms):
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(4)
+        names = [*cluster.list_names(NodeKind.READOUT), *cluster.list_names(NodeKind.STORAGE)]
+        failed_names = [name for name in names if cluster.nodes[name].server.name not in surviving_servers]
+        for _ in cut_power(cluster, failed_names):
+            await asyncio.sleep(3 * cluster.spec.ring_depth_s)
+            check_alarms(read_alarms(cluster))
+
+    run_health_script(play_script, edit_spec=add_storage_servers)
+
+
+@pytest.mark.parametrize("surviving_servers", [(), ("r0",), ("r0", "s0", "s1")])
+def test_power_loss_of_most_servers_raises_an_alarm_that_data_may_be_lost(surviving_servers):
+    def check_alarms(alarms):
+        condition = alarms["controller_isolated"].condition
+        assert condition.health is Health.DEGRADED
+        assert "capture cannot be confirmed, and data may be lost" in condition.cause
+
+    check_power_loss_of_most_servers(surviving_servers, check_alarms)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="data_lost waits for storage, because a partition looks the same"
+)
+def test_power_loss_of_most_servers_raises_data_lost_before_they_return():
+    def check_alarms(alarms):
+        assert "data_lost/run/1" in alarms
+
+    check_power_loss_of_most_servers(("r0",), check_alarms)
 
 
 @pytest.mark.parametrize("fault", [pause_control_plane, lose_store_quorum])

@@ -44,7 +44,10 @@ def list_controller_conditions(store: TermStore, membership: Membership) -> Iter
 
 def _describe_isolation(store: TermStore, membership: Membership) -> Condition:
     servers, live_servers = membership.spec.servers, membership.list_live_servers()
-    cause = f"most servers do not answer {store.controller_name}, so their state is unknown"
+    cause = (
+        f"most servers do not answer {store.controller_name}, so their state is unknown: "
+        "capture cannot be confirmed, and data may be lost"
+    )
     remedy = "check the network of the controllers, and then the power and network that the racks share"
     live_sites = {server.site for server in servers if server.name in live_servers}
     # A cell's controller cannot tell whether the servers of other cells answer.
