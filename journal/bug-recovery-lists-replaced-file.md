@@ -9,9 +9,12 @@ ticks beyond it, and was admitted too.
 
 **Fix.** Unknown files are catalogued newest first, by term and sequence number. A published one waits until every archiver has reported, or has been silent for 10 s.
 
-**Still open.** If every holder of the replacements is silent for longer, both are listed. No data is lost. Taking the covered file out of the catalogue afterwards was
-not done: a loss that is recorded for a file becomes final when its entry goes, and so does the loss of its off-site mark.
+If every holder of the replacements was silent for longer, both were still listed. A file now leaves the catalogue once newer files with an answering copy cover
+it, in the transaction that adds the replacements which it had kept out. It stays while a loss is recorded for it, because that loss would become final. Its off-site mark is dropped.
 
-**Test.** `tests/unit/controller/test_archive_recovery_order.py`. The open case is expected to fail.
+A recovery also listed such a file if its replacements had been released, because the release might have been that of a duplicate, with the older file kept on purpose.
+The release record now says so (`was_duplicate`), and any other release of a newer file counts as a replacement. Records of 0.3.0 do not say, so for them the file is still listed.
 
-**Cost.** With a silent archiver, a recovery lists files up to 10 s later.
+**Test.** `tests/unit/controller/test_archive_recovery_order.py`.
+
+**Cost.** With a silent archiver, a recovery lists files up to 10 s later. Release records and polls have one new optional field each.

@@ -8,8 +8,8 @@ returned archiver held brought released data back into the catalogue.
 **Cause.** Both files have trimmed ticks that no stored file holds. That was always taken for a release if the file was staged, and never if it was published.
 
 **Fix.** Both decisions now use the archivers' release logs, and wait until those are read. A file with trimmed ticks that are neither in a usable file nor released is
-catalogued. A staged one is not deleted while the trims are unknown, unless other files hold all its ticks. During a recovery, releases are ignored:
-the released file may have been a duplicate, and listing released data once more is better than hiding intact data.
+catalogued. A staged one is not deleted while the trims are unknown, unless other files hold all its ticks. During a recovery, a release counts
+only if it [was not that of a duplicate](bug-recovery-lists-replaced-file.md).
 
 **Test.** Five tests of replaced and staged files in `tests/unit/controller/test_archive_overlaps.py`.
 

@@ -58,7 +58,9 @@ class Archiver:
                 self._start_task(poll.task, poll.disk_capacity_bytes)
             for name in [*poll.delete_names, *poll.release_names]:
                 try:
-                    await repository.delete_copy(name, is_released=name in poll.release_names)
+                    await repository.delete_copy(
+                        name, is_released=name in poll.release_names, was_duplicate=name in poll.duplicate_names
+                    )
                 except OSError as error:
                     # The copy stays in the inventory, and must not keep the other orders from freeing space.
                     self._record_error(f"cannot delete {name}: {error}")

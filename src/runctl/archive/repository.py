@@ -241,11 +241,11 @@ class FileRepository:
                 if copy and copy.state is not CopyState.STAGED:
                     await asyncio.to_thread(self._write_manifest, file)
 
-    async def delete_copy(self, name: str, *, is_released: bool) -> None:
+    async def delete_copy(self, name: str, *, is_released: bool, was_duplicate: bool = False) -> None:
         async with self._lock:
             if copy := self.copies.get(name):
                 if is_released:
-                    await asyncio.to_thread(self._mark_released, copy.file)
+                    await asyncio.to_thread(self._mark_released, copy.file, was_duplicate)
                 await asyncio.to_thread(self.get_path(name, copy.state).unlink, missing_ok=True)
                 self._set_copy(name, None)
                 self.verified_modification_times.pop(name, None)
@@ -290,11 +290,14 @@ class FileRepository:
             os.fsync(data_file.fileno())
             return hashlib.file_digest(data_file, "sha256").hexdigest() == copy.file.sha256
 
-    def _mark_released(self, file: ArchiveFile) -> None:
+    def _mark_released(self, file: ArchiveFile, was_duplicate: bool) -> None:
         path = self._get_manifest_path(file.name)
         if not path.exists():
             self._write_manifest(file)
         try:
+            if was_duplicate:
+                file = msgspec.structs.replace(file, was_duplicate=True)
+                self._write_manifest(file)
             if losses := compress_losses(self.read_losses(file)):
                 file = msgspec.structs.replace(file, losses=losses)
                 self._write_manifest(file)

@@ -70,6 +70,8 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     losses: tuple[ArchiveLoss, ...] = ()
     # Only in a release log: the archiver that had this record without a checksum, if it was copied from there.
     unchecked_source: str = ""
+    # Only in a release log: another catalogued file had some of its ticks, so the release may have kept those.
+    was_duplicate: bool = False
 
     @property
     def end_tick(self) -> Tick:
@@ -108,6 +110,21 @@ def build_archive_rebuild(trimmed_ticks: Mapping[LogId, Tick]) -> ArchiveRebuild
 def rename_by_content(file: ArchiveFile) -> ArchiveFile:
     """Return `file` with a name that differs from that of any other content. Every holder derives the same one."""
     return replace(file, name=f"{file.name.removesuffix('.hdf5')}_{file.sha256[:8]}.hdf5")
+
+
+def get_creation_order(name: str) -> tuple[str, str]:
+    """A name is LABEL_STREAM_TERM-SEQUENCE, with a suffix."""
+    return name.split("_", 2)[-1], name
+
+
+def has_common_ticks(file: ArchiveFile, other: ArchiveFile) -> bool:
+    return file.stream is other.stream and any(
+        part.start_tick < other_part.end_tick
+        and other_part.start_tick < part.end_tick
+        and not set(expand_slots(part.slot_ranges)).isdisjoint(expand_slots(other_part.slot_ranges))
+        for part in file.ranges
+        for other_part in other.ranges
+    )
 
 
 def compress_losses(losses: Iterable[LogGap]) -> tuple[ArchiveLoss, ...]:

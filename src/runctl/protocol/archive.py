@@ -90,6 +90,8 @@ class PollArchiver(Request[ArchiverReport], kw_only=True):
     publish_names: list[str] = []
     delete_names: list[str] = []
     release_names: list[str] = []
+    # Those of `release_names` whose release record gets `was_duplicate`.
+    duplicate_names: list[str] = []
     # The copies whose name belongs to another file in the catalogue. Each gets the name of `rename_by_content`.
     rename_names: list[str] = []
     # Files that have no intact copy. The archiver may hold the data file of one without its manifest.

@@ -1,11 +1,18 @@
 """A recovery finds a withdrawn file beside the files that replaced it."""
 
-import pytest
+import shutil
+from pathlib import Path
 
+import pytest
+from msgspec.structs import replace
+
+from runctl.archive.repository import RELEASE_LOG_NAME, read_released_files
 from runctl.controller.run.archive.copies import ABSENCE_TOLERANCE_S
+from runctl.model.archive import FileState
 from runctl.protocol.archive import CopyState, FileCopy
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import Surface, build_file
+from tests.unit.controller.test_archive_history import connect_archivers, publish_file
 from tests.unit.controller.test_archive_recovery import add_copies, start_recovery
 
 WITHDRAWN_FILE = build_file("run000001_raw_0001-000001.hdf5", 0, 60)
@@ -15,24 +22,12 @@ REPLACEMENTS = [
 ]
 
 
-@pytest.mark.parametrize(
-    "delay_s",
-    [
-        None,
-        0,
-        pytest.param(
-            ABSENCE_TOLERANCE_S,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="nothing takes a covered file out of the catalogue"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("delay_s", [None, 0, ABSENCE_TOLERANCE_S])
 @run_in_loop
 async def test_recovery_lists_only_the_replacements_of_a_withdrawn_file(delay_s):
     """The holders of the replacements report `delay_s` after that of the withdrawn file, or with it."""
     surface = Surface()
-    await start_recovery(surface)
+    recovery = await start_recovery(surface)
     surface.views[2].copies[WITHDRAWN_FILE.name] = FileCopy(WITHDRAWN_FILE, CopyState.PUBLISHED)
     surface.catalogue.unsettled_names.add(WITHDRAWN_FILE.name)
     if delay_s is not None:
@@ -44,5 +39,54 @@ async def test_recovery_lists_only_the_replacements_of_a_withdrawn_file(delay_s)
             view.report, view.is_current = surface.views[2].report, True
     for file in REPLACEMENTS:
         add_copies(surface, file)
-    await surface.reconciler.reconcile_copies()
-    assert await surface.read_stored_files() == REPLACEMENTS
+    for _ in range(2):
+        await recovery.reconcile_catalogue()
+        assert await surface.read_stored_files() == REPLACEMENTS
+
+
+@run_in_loop
+async def test_withdrawn_file_stays_listed_while_one_replacement_is_missing():
+    surface = Surface()
+    recovery = await start_recovery(surface)
+    for file in (WITHDRAWN_FILE, REPLACEMENTS[1]):
+        add_copies(surface, file)
+        await recovery.reconcile_catalogue()
+    assert await surface.read_stored_files() == [WITHDRAWN_FILE, REPLACEMENTS[1]]
+
+
+@pytest.mark.parametrize("is_listed_first", [False, True])
+@pytest.mark.parametrize("was_duplicate", [False, True])
+@run_in_loop
+async def test_recovery_lists_an_older_file_only_if_the_release_has_kept_it(tmp_path, was_duplicate, is_listed_first):
+    surface = Surface()
+    repository, *_ = connect_archivers(surface, tmp_path)
+    for file in REPLACEMENTS:
+        await publish_file(repository, file)
+        await repository.delete_copy(file.name, is_released=True, was_duplicate=was_duplicate)
+    recovery = await start_recovery(surface)
+    add_copies(surface, WITHDRAWN_FILE)
+    if is_listed_first:
+        await recovery.reconcile_catalogue()
+    await recovery._releases.read_logs()
+    for _ in range(2):
+        await recovery.reconcile_catalogue()
+        assert await surface.read_stored_files() == ([WITHDRAWN_FILE] if was_duplicate else [])
+    assert not any(view.delete_names for view in surface.views)
+
+
+@pytest.mark.parametrize("is_older_file_listed", [False, True])
+@run_in_loop
+async def test_release_order_says_whether_another_listed_file_has_the_ticks(is_older_file_listed):
+    surface, released = Surface(), replace(REPLACEMENTS[0], state=FileState.RELEASED)
+    older_file = WITHDRAWN_FILE if is_older_file_listed else None
+    await surface.catalogue.commit_files({released.name: released, WITHDRAWN_FILE.name: older_file})
+    if older_file:
+        add_copies(surface, older_file)
+    await surface.report_copies(REPLACEMENTS[0], CopyState.PUBLISHED)
+    poll = surface.pool._build_poll(surface.views[0], "session")
+    assert (poll.release_names, poll.duplicate_names) == ([released.name], [released.name] if older_file else [])
+
+
+def test_sample_of_the_release_record_of_a_duplicate_opens(tmp_path):
+    shutil.copy(Path(__file__).parents[1] / "archive/samples/released_duplicate_v1.jsonl", tmp_path / RELEASE_LOG_NAME)
+    assert [file.was_duplicate for file in read_released_files(tmp_path)] == [True]

@@ -50,6 +50,7 @@ class ArchiverView:
     publish_names: set[str] = field(default_factory=set)
     delete_names: set[str] = field(default_factory=set)
     release_names: set[str] = field(default_factory=set)
+    duplicate_names: set[str] = field(default_factory=set)
     rename_names: set[str] = field(default_factory=set)
     # The copies that it is to check before another archiver's is deleted, and those that have passed that check.
     verify_names: set[str] = field(default_factory=set)
@@ -213,6 +214,7 @@ class ArchiverPool:
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)
+            view.duplicate_names.difference_update(poll.release_names)
             view.rename_names.difference_update(poll.rename_names)
             if poll.release_names:
                 view.logged_release_names, view.release_poll_count = None, view.release_poll_count + 1
@@ -267,6 +269,7 @@ class ArchiverPool:
             publish_names=sorted(view.publish_names),
             delete_names=sorted(view.delete_names)[:_MAX_NAMES_PER_POLL],
             release_names=sorted(view.release_names)[:_MAX_NAMES_PER_POLL],
+            duplicate_names=sorted(view.duplicate_names),
             rename_names=sorted(view.rename_names)[:_MAX_NAMES_PER_POLL],
             verify_names=sorted(view.verify_names)[:_MAX_NAMES_PER_POLL],
             missing_files=list(itertools.islice(view.missing_files.values(), _MAX_NAMES_PER_POLL)),

@@ -102,7 +102,7 @@ class Catalogue:
         return files
 
     def list_overlapping_files(self, file: ArchiveFile) -> list[ArchiveFile]:
-        """Return the stored files that hold some tick of `file`."""
+        """Return the other stored files that hold some tick of `file`."""
         parts = [(part, set(expand_slots(part.slot_ranges))) for part in file.ranges]
         start_tick, end_tick = min(part.start_tick for part in file.ranges), file.end_tick
         # The files tile each log, so the search ends for a slot at its first file that reaches `end_tick`.
@@ -111,6 +111,8 @@ class Catalogue:
         while open_slots and index < len(self._names_by_end_tick):
             other = self.files[self._names_by_end_tick[index][1]]
             index += 1
+            if other.name == file.name:
+                continue
             for other_part in other.ranges if other.stream is file.stream and other.state is FileState.STORED else ():
                 other_slots = expand_slots(other_part.slot_ranges)
                 for part, slots in parts:

@@ -8,7 +8,6 @@ after a restore of etcd, is added to the catalogue unless other files hold its t
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -22,7 +21,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.etcd.process_tables import RESTART
-from runctl.model.archive import ArchiveFile, FileState, clip_file_ranges, iterate_log_ranges
+from runctl.model.archive import ArchiveFile, FileState, clip_file_ranges, get_creation_order, iterate_log_ranges
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.formatting import format_count
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, clip_ranges, subtract_ranges
@@ -64,6 +63,8 @@ class CopyReconciler:
         self._forgotten_names: set[str] = set()
         # The published files that stay on their disks, but out of the catalogue while others hold their ticks.
         self._replaced_names: set[str] = set()
+        # The files that may share ticks with a catalogued one.
+        self.overlapping_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
         trims.listeners.append(self._record_trim)
         for key, tick in trims.values.items():
@@ -76,6 +77,14 @@ class CopyReconciler:
         holders = [view for view in self._pool.list_holders(file) if view.is_current]
         # A drained server may be switched off at any time, so a trim must not leave the only copies on such servers.
         return len(holders) >= self._membership.spec.replica_count and not all(view.is_draining for view in holders)
+
+    def list_replaced_files(self) -> list[ArchiveFile]:
+        """Return the files outside the catalogue that have a published copy on an archiver that answers."""
+        views = [view for view in self._pool.views.values() if view.is_current]
+        copies = (view.copies.get(name) for name in sorted(self._replaced_names) for view in views)
+        return list(
+            {copy.file.name: copy.file for copy in copies if copy and copy.state is CopyState.PUBLISHED}.values()
+        )
 
     def has_no_usable_copy(self, file: ArchiveFile, tolerance_s: float = ABSENCE_TOLERANCE_S) -> bool:
         views = self._pool.views.values()
@@ -90,7 +99,7 @@ class CopyReconciler:
         underreplicated_files: list[ArchiveFile] = []
         names = self._catalogue.unsettled_names | self._replaced_names
         # After a loss of the catalogue, a withdrawn file must be compared with its replacements, which are newer.
-        new_names = sorted(names - self._catalogue.files.keys(), key=_get_creation_order, reverse=True)
+        new_names = sorted(names - self._catalogue.files.keys(), key=get_creation_order, reverse=True)
         for index, name in enumerate([*sorted(names.difference(new_names)), *new_names]):
             self._catalogue.unsettled_names.discard(name)
             self._replaced_names.discard(name)
@@ -200,8 +209,8 @@ class CopyReconciler:
     async def _catalogue_file(self, name: str, holders: list[ArchiverView]) -> None:
         file = holders[0].copies[name].file
         is_staged = all(view.copies[name].state is CopyState.STAGED for view in holders)
-        # A recovery lists a file in spite of a release, which may have been that of a duplicate. So does the return of
-        # the released file itself, which an operator may have put back.
+        # A recovery does not know whether the file was listed, so only the release of its replacements counts. The
+        # released file itself is listed again, because an operator may have put it back.
         is_recovering = self._store.mirror.get_view(ARCHIVE_REBUILD).get() is not None
         may_be_released = not is_recovering and name not in self.releases.files and self.is_partly_trimmed(file)
         if (may_be_released and self._is_awaiting_release_logs()) or (
@@ -210,7 +219,11 @@ class CopyReconciler:
             self._catalogue.unsettled_names.add(name)
             return
         others = self._catalogue.list_overlapping_files(file)
-        uncovered = self._list_uncovered_ranges(file, others, may_be_released)
+        if others and not is_staged:
+            self.overlapping_names.update(other.name for other in [file, *others])
+        if is_recovering and not is_staged:
+            others += self.releases.list_replacements(file)
+        uncovered = self.list_uncovered_ranges(file, others, may_be_released)
         has_own_trimmed_ticks = any(
             part.start_tick < self.trimmed_ticks.get((part.slot, part.stream), MIN_TICK) for part in uncovered
         )
@@ -230,10 +243,10 @@ class CopyReconciler:
         for view in holders if is_staged and not may_be_needed else ():
             view.add_order(view.delete_names, name)
 
-    def _list_uncovered_ranges(
+    def list_uncovered_ranges(
         self, file: ArchiveFile, others: list[ArchiveFile], may_be_released: bool
     ) -> list[LogRange]:
-        usable = list(filterfalse(self.has_no_usable_copy, others))
+        usable = [other for other in others if other.state is FileState.RELEASED or not self.has_no_usable_copy(other)]
         released = self.releases.list_ranges() if may_be_released else []
         # The `not_requested` records with which a new installation's file begins replace no data.
         data = StreamRanges(file.stream, clip_file_ranges(file.ranges, file.start_tick, file.stop_tick))
@@ -389,6 +402,8 @@ class CopyReconciler:
         is_replaced = file.name not in self._catalogue.untrimmed_files
         for view in holders:
             if is_released:
+                if file.name not in view.release_names and self._catalogue.list_overlapping_files(file):
+                    view.duplicate_names.add(file.name)
                 view.add_order(view.release_names, file.name)
             elif is_replaced or not _may_be_intact(view.copies[file.name]):
                 view.add_order(view.delete_names, file.name)
@@ -410,11 +425,6 @@ def _iterate_uncovered_ranges(
     for slot, stream, start_tick, end_tick in iterate_log_ranges(file.stream, file.ranges):
         for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ())):
             yield LogRange(slot, stream, *ticks)
-
-
-def _get_creation_order(name: str) -> tuple[str, str]:
-    """A name is LABEL_STREAM_TERM-SEQUENCE, with a suffix."""
-    return name.split("_", 2)[-1], name
 
 
 def _order_by_rack_diversity(views: list[ArchiverView]) -> list[ArchiverView]:

@@ -16,6 +16,7 @@ from runctl.controller.archive_planning import collect_log_ranges
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
+from runctl.controller.run.archive.duplicates import DuplicateRemover
 from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
 from runctl.controller.run.archive.skipped_ticks import list_skipped_losses
 from runctl.controller.servers.membership import Membership
@@ -61,6 +62,7 @@ class ArchiveRecovery:
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(ARCHIVE_REBUILD)
         self._releases = self._copies.releases
+        self._duplicates = DuplicateRemover(self._catalogue, self._pool, self._copies, self._losses)
         self._losses_by_file: dict[str, list[LogGap]] = {}
         # The files whose ticks have been removed from the losses without a file.
         self._subtracted_names: set[str] = set()
@@ -90,8 +92,10 @@ class ArchiveRecovery:
         if self._needs_releases():
             await self._repeat_releases(files)
         await self._copies.reconcile_copies()
+        await self._duplicates.remove_duplicates(self._copies.overlapping_names)
         # One silent archiver may hold a file's last copy, if another has lost its disk.
         if not self.is_catalogue_complete and read_count >= member_count:
+            await self._duplicates.remove_released_duplicates()
             await self._catalogue_vanished_files()
             self._has_catalogued_files = True
         # The cells restore trims from a vanished file's entry. Before that, it can seem replaced, or only partly lost.

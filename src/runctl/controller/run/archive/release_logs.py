@@ -12,8 +12,11 @@ from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.model.archive import (
     ArchiveFile,
     FileRange,
+    FileState,
     build_file_ranges,
     clip_file_ranges,
+    get_creation_order,
+    has_common_ticks,
     iterate_log_ranges,
     rename_by_content,
 )
@@ -50,6 +53,8 @@ class ReleaseLogs:
         # The files whose record has a checksum, or is confirmed by another archiver's.
         self._verified_names: set[str] = set()
         self._verified_ranges: defaultdict[tuple[Stream, SlotRanges], list[TickRange]] = defaultdict(list)
+        # The files that may have been released as duplicates. Records of release 0.3.0 do not say.
+        self._duplicate_names: set[str] = set()
         # By archiver, the connection over which its log was read. One that reconnects may have another disk.
         self._read_connections: dict[str, Connection] = {}
 
@@ -89,6 +94,18 @@ class ReleaseLogs:
     def list_verified_files(self) -> list[ArchiveFile]:
         """Return the files whose ticks may be deleted underground. One wrong digit can claim unarchived data."""
         return [self.files[name] for name in sorted(self._verified_names)]
+
+    def list_replacements(self, file: ArchiveFile) -> list[ArchiveFile]:
+        """Return the released files that took the place of `file`, which the catalogue then did not list."""
+        if file.name in self.files or not self.list_data_ranges(file.stream, file.start_tick, file.stop_tick):
+            return []
+        return [
+            replace(other, state=FileState.RELEASED)
+            for name, other in self.logged_files.items()
+            if name not in self._duplicate_names
+            and get_creation_order(name) > get_creation_order(file.name)
+            and has_common_ticks(file, other)
+        ]
 
     def _add_ranges(self, file: ArchiveFile) -> None:
         for part in file.ranges:
@@ -173,8 +190,11 @@ class ReleaseLogs:
                 ]
                 self.add_files(files)
                 self.logged_files |= {
-                    file.name: file for file in files if file.losses or file.name not in self.logged_files
+                    file.name: file
+                    for file in files
+                    if file.losses or file.was_duplicate or file.name not in self.logged_files
                 }
+                self._duplicate_names.update(file.name for file in files if file.was_duplicate or file.unchecked_source)
                 names += [file.name for file in files]
         except TransportError as error:
             logger.info("cannot read the release log of %s: %s", view.member.node.name, error)
