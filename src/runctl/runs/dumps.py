@@ -92,6 +92,7 @@ def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
         if dump.is_drill == alert.is_drill
         and not (dump.is_closed or dump.cancelled_by)
         and max(dump.start_tick, alert.start_tick) < min(dump.stop_tick, alert.stop_tick)
+        and not _requests_removed_slot(change, dump, alert)
     ]
     dump = _extend_dump(change.spec, overlapping[-1], alert) if overlapping else _start_dump(change, alert)
     change.put_record(dump)
@@ -142,6 +143,19 @@ def unmute_source(change: ControlChange, source: str) -> None:
         raise RefusedError(f"alert source {source!r} is not muted; muted sources: {', '.join(muted_sources) or 'none'}")
     change.update_control(muted_sources=muted_sources)
     change.add_event("source_unmuted", f"unmuted the alerts of {source}")
+
+
+def _requests_removed_slot(change: ControlChange, dump: DumpRecord, alert: Alert) -> bool:
+    """Return whether extending `dump` by `alert` would request ticks of a slot that has left the configuration.
+
+    Such a slot has no writer and no controller, so those ticks would be neither saved nor recorded as lost.
+    """
+    exclusions = [exclusion for exclusion in change.control.exclusions if exclusion.applies_to_dumps]
+    for slot in set(list_record_slots(dump)) - change.spec.slots_by_id.keys():
+        excluded = [(exclusion.start_tick, exclusion.stop_tick) for exclusion in exclusions if slot in exclusion.slots]
+        if subtract_ranges([(alert.start_tick, alert.stop_tick)], [(dump.start_tick, dump.stop_tick), *excluded]):
+            return True
+    return False
 
 
 def _start_dump(change: ControlChange, alert: Alert) -> DumpRecord:

@@ -75,6 +75,11 @@ def defer_later_exclusions(change: ControlChange, alert: Alert) -> None:
         shortens_dump = (
             is_later and exclusion.operator and exclusion.applies_to_dumps and exclusion.start_tick < alert.stop_tick
         )
+        # A slot that has left the configuration stays excluded, because nothing would save it or record its loss.
+        if shortens_dump and (removed_slots := exclusion.slots.difference(change.spec.slots_by_id)):
+            exclusions.append(replace(exclusion, slots=removed_slots))
+            if not (exclusion := replace(exclusion, slots=exclusion.slots - removed_slots)).slots:
+                continue
         # After the window of `alert`, writers were right to skip the slots, and those ticks may have left the ring.
         if shortens_dump and alert.stop_tick < min(passed_tick, exclusion.stop_tick):
             exclusions.append(replace(exclusion, applies_to_dumps=False, stop_tick=alert.stop_tick))

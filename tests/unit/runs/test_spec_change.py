@@ -8,6 +8,7 @@ from runctl.model.schedule import compute_requested_ranges
 from runctl.model.spec import PartitionSpec, ProcessSpec, RunTypeSpec
 from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.runs.coverage import derive_schedule, list_record_slots
+from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.exclusions import exclude_slots, list_active_exclusions
 from runctl.runs.spec_change import apply_spec_change
 from runctl.transport.errors import RefusedError
@@ -112,6 +113,33 @@ def test_slot_that_is_added_just_before_a_dump_is_extended_joins_it(scenario):
     dump = scenario.send_alert(202)
     assert (dump.number, list_record_slots(dump)) == (1, [0, 1, 2, 3, 4])
     assert describe_coverage(dump, 4) == [(95, 201, "excluded"), (201, 302, "requested")]
+
+
+def test_alert_that_reaches_back_before_the_exclusion_of_a_removed_slot_starts_its_own_dump(scenario):
+    scenario.apply_transition(90, exclude_slots, frozenset({0}), True, "to be removed")
+    scenario.send_alert(100)
+    change_spec(scenario, 101, slots=SPEC.slots[1:])
+    assert scenario.send_alert(102).number == 1
+    dump = scenario.send_alert(103, trigger_s=92)
+    assert (dump.number, dump.start_tick, list_record_slots(dump)) == (2, to_ticks(87), [1, 2, 3])
+    assert {kind for *_, kind in describe_coverage(scenario.get_dump(1), 0)} == {"excluded"}
+
+
+def test_slot_that_is_removed_after_a_dump_is_not_asked_for_the_ticks_of_a_later_alert(scenario):
+    scenario.send_alert(100)
+    change_spec(scenario, 201, saved_s=200, slots=SPEC.slots[1:])
+    assert list_record_slots(scenario.send_alert(202)) == [1, 2, 3]
+    assert describe_coverage(scenario.get_dump(1), 0) == [(95, 200, "requested")]
+
+
+def test_alert_that_is_recorded_late_does_not_withdraw_the_exclusion_of_a_removed_slot(scenario):
+    held_alert = build_alert(SPEC, "held", "source", None, to_ticks(89), is_drill=False)
+    scenario.apply_transition(90, exclude_slots, frozenset({0, 1}), True, "to be removed")
+    scenario.send_alert(100)
+    change_spec(scenario, 101, slots=SPEC.slots[1:])
+    dump = scenario.get_dump(scenario.apply_transition(102, record_alert, held_alert))
+    assert {kind for *_, kind in describe_coverage(scenario.get_dump(1), 0)} == {"excluded"}
+    assert describe_coverage(dump, 1) == [(84, 189, "requested")]
 
 
 def test_order_of_partitions_cannot_take_a_required_process_out_of_its_run(scenario):
