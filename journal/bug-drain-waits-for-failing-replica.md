@@ -11,3 +11,7 @@
 **Test:** `test_drain_moves_a_replica_while_another_one_keeps_failing` in `tests/cluster/processes/test_failed_servers.py`, and the cases in `tests/unit/controller/test_process_placement.py`.
 
 **Cost:** An optional process can have no working replica during that move.
+
+**The timer across terms:** A model's reading found that the controller measured that time itself, from the start of the drain or of its term. With terms shorter
+than `ready_timeout_s`, the drain never ended. Agents now report since when each process has not run, so a drain also passes a replica at once that had been failing
+before it. The test is `test_drain_passes_a_failing_replica_although_every_term_is_shorter_than_its_ready_timeout`. A restart of that agent still restarts the time.

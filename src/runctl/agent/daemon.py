@@ -44,6 +44,7 @@ from runctl.protocol.processes import (
     OutputPage,
     PackedSpec,
     ProcessReport,
+    ProcessState,
     ReadOutput,
     RebootCommandStatus,
     ReplicaAssignment,
@@ -263,11 +264,20 @@ class Agent:
         return await asyncio.to_thread(read_output, path, request.cursor, request.line_count)
 
     async def _send_reports(self) -> None:
+        # By name and epoch. Unlike a controller's own observation, these outlast its term.
+        down_times: dict[tuple[str, int | None], float] = {}
         while True:
             await self._status_changed.wait()
             self._failure_log.mark_recoveries(self._supervisor.is_working, now := time.monotonic())
             statuses = [process.get_status() for process in self._supervisor.processes.values()]
-            if (report := ProcessReport(statuses, list(self._failure_log.failures.values()))) != self._sent_report:
+            down_keys = [(item.name, item.epoch) for item in statuses if item.state is not ProcessState.RUNNING]
+            down_times = {key: down_times.get(key, now) for key in down_keys}
+            report = ProcessReport(
+                statuses,
+                list(self._failure_log.failures.values()),
+                down_times={name: down_time for (name, _), down_time in down_times.items()},
+            )
+            if report != self._sent_report:
                 self._sent_report = report
                 self._link.send(replace(report, send_time=now))
 

@@ -64,6 +64,8 @@ class ProcessReport(Message):
     failures: list[FailureReport] = []
     # The agent's monotonic clock when it sent the report.
     send_time: float = 0.0
+    # By the name of each process that is not running: since when that is so, on the same clock.
+    down_times: dict[str, float] = {}
 
 
 class FailuresRecorded(Message):

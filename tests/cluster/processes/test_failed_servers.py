@@ -1,13 +1,17 @@
 """Replicas whose server cannot keep them."""
 
+import contextlib
 import json
 import os
 import signal
+import time
 
 import psutil
 import pytest
 
+from runctl.api.errors import UnavailableError
 from runctl.sim.processes import is_process_alive
+from tests.support.controllers import format_targets, wait_for_active_controllers
 from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replica, wait_for_replicas
 from tests.support.waiting import wait_until
 
@@ -103,4 +107,30 @@ def test_drain_moves_a_replica_while_another_one_keeps_failing(cluster):
     try:
         wait_for_replica(cluster, "half-0", lambda replica: replica.state == "running" and replica.server != server)
     finally:
+        cluster.client.undrain_server(server)
+
+
+def test_drain_passes_a_failing_replica_although_every_term_is_shorter_than_its_ready_timeout(cluster):
+    script, ready_timeout_s = '[ "$RUNCTL_REPLICA_INDEX" = 0 ] && exec sleep 1000; exit 7', 12
+    declare_processes(cluster, build_shell_process("pair", script, replicas=2, ready_timeout_s=ready_timeout_s))
+    wait_for_replica(cluster, "pair-1", lambda replica: replica.state == "backoff")
+    server = wait_for_replica(cluster, "pair-0", lambda replica: replica.state == "running").server
+
+    def has_moved():
+        with contextlib.suppress(UnavailableError):
+            return any(item.name == "pair-0" and item.server != server for item in cluster.client.list_processes())
+
+    cluster.client.drain_server(server)
+    try:
+        for _ in range(6):
+            term_deadline = time.monotonic() + ready_timeout_s / 2
+            wait_until(lambda deadline=term_deadline: has_moved() or time.monotonic() > deadline)
+            if has_moved():
+                return
+            controllers = wait_for_active_controllers(cluster)
+            cluster.inject_fault("kill", *format_targets(controllers))
+            wait_until(lambda: cluster.client.get_status().active_controller)
+        pytest.fail(f"pair-0 is still on {server} after six terms")
+    finally:
+        wait_until(lambda: cluster.client.get_status().active_controller)
         cluster.client.undrain_server(server)

@@ -37,6 +37,8 @@ class AgentTable:
         # Both are keyed by server name. A connection is kept until its server has been told of its removal.
         self._statuses: dict[str, dict[str, ProcessStatus]] = {}
         self._connections: dict[str, Connection] = {}
+        # By server name: its `ProcessReport.down_times`, on this controller's clock.
+        self._down_times: dict[str, dict[str, float]] = {}
         self.replicas: dict[str, ReplicaRecord] = {}
         self.report_listeners: list[Callable[[list[ProcessStatus]], None]] = []
         # Each gets the server's name, and a report that has failures.
@@ -82,6 +84,12 @@ class AgentTable:
             return self._get_status(name, NodeKind.DECLARED, record.server, record.epoch)
         return ProcessStatus(name=name, kind=NodeKind.DECLARED, server=None, state=ProcessState.UNPLACED)
 
+    def get_down_time(self, name: str) -> float:
+        """Return since when the placed replica `name` has not run, or the present if its agent has not said."""
+        record, now = self.replicas[name], self._membership.clock.time
+        status = self._statuses.get(record.server, {}).get(name)
+        return self._down_times[record.server].get(name, now) if status and status.epoch == record.epoch else now
+
     def is_in_target_state(self, name: str) -> bool:
         """Return whether the placed replica `name` has its partition's run state, or does not follow one."""
         partition = find_followed_partition(self._membership.spec, self.replicas[name].process)
@@ -109,6 +117,7 @@ class AgentTable:
         for server in [server for server in self._connections if server not in spec.servers_by_name]:
             self.send_removal(self._connections.pop(server))
             self._statuses.pop(server, None)
+            self._down_times.pop(server, None)
 
     def send_removal(self, connection: Connection) -> None:
         """Make the agent of a server that has left the spec stop its processes."""
@@ -129,6 +138,9 @@ class AgentTable:
     def _record_report(self, connection: Connection, report: ProcessReport) -> None:
         if member := self._membership.find_member(connection):
             self._statuses[member.node.server.name] = {status.name: status for status in report.processes}
+            offset_s = self._membership.clock.time - report.send_time
+            down_times = {name: down_time + offset_s for name, down_time in report.down_times.items()}
+            self._down_times[member.node.server.name] = down_times
             for failure_listener in self.failure_listeners if report.failures else ():
                 failure_listener(member.node.server.name, report)
             for listener in self.report_listeners:

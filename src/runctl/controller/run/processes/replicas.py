@@ -195,7 +195,9 @@ class ReplicaReconciler:
         keys = ((name, replica.epoch) for name, replica in self._agents.replicas.items() if not self._is_working(name))
         # No scans run while all is as declared, so an earlier observation says nothing about the time since.
         previous_times = self._failure_times if self._store.directives.draining_servers else {}
-        self._failure_times = {key: previous_times.get(key, self._clock.time) for key in keys}
+        self._failure_times = {
+            key: min(previous_times.get(key, self._clock.time), self._agents.get_down_time(key[0])) for key in keys
+        }
 
     def _list_broken_replicas(self) -> set[str]:
         timeouts_s = {process.name: process.ready_timeout_s for process in self._membership.spec.processes}
