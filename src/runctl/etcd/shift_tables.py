@@ -6,7 +6,16 @@ from msgspec import Struct
 
 from runctl.etcd.keys import HISTORY_PREFIX, STATE_PREFIX, Table
 from runctl.model.alarms import Alarm
+from runctl.model.identifiers import SlotId
 from runctl.model.ticks import Tick
+
+
+class PlannedMove(Struct, frozen=True, array_like=True):
+    slot: SlotId
+    source_server: str | None
+    # The slot's `move_count` before the move. Its epoch would also change with its nodeset.
+    move_count: int
+    target_node: str
 
 
 class CommandRecord(Struct, frozen=True, omit_defaults=True):
@@ -23,6 +32,8 @@ class CommandRecord(Struct, frozen=True, omit_defaults=True):
     is_delegated: bool = False
     # Each of those adds its name before it changes anything: that of its cell, or "run".
     begun_by: tuple[str, ...] = ()
+    # Each cell adds the plan of a `rebalance` with its name, so that its next controller can finish and report it.
+    planned_moves: tuple[PlannedMove, ...] = ()
 
     @property
     def is_finished(self) -> bool:

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 from collections.abc import Iterable, Mapping
 
-from runctl.capacity.placement import SlotLoad, place_slots, plan_rebalance
+from runctl.capacity.placement import SlotLoad, copy_candidates, place_slots, plan_rebalance
 from runctl.controller.cell.slots.leases import LeaseReconciler
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.command_guard import begin_command, record_command_failure
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
+from runctl.etcd.shift_tables import PlannedMove
 from runctl.model.health import format_names, format_slots
 from runctl.model.identifiers import SlotId
 from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList, SlotOrigin
@@ -31,7 +32,8 @@ class MoveService:
         self._leases = leases
         # A retry must see the result of the request that it repeats.
         self._lock = asyncio.Lock()
-        # By command key, oldest first. The API server that asked can die before it has stored the reply.
+        # By command key, oldest first. The API server that asked can die before it has stored the reply, and after a
+        # later move the stored plan no longer shows what the command did.
         self._rebalance_results: dict[str, SlotMoveList] = {}
         router.add(MoveSlots, self._move_slots)
         router.add(RebalanceSlots, self._rebalance_slots)
@@ -125,20 +127,54 @@ class MoveService:
 
     async def _rebalance_slots(self, _: Connection, request: RebalanceSlots) -> SlotMoveList:
         async with self._lock:
-            attempt = await begin_command(self._store.etcd, request.command_key, self._membership.cell)
+            store, cell = self._store.etcd, self._membership.cell
+            attempt = await begin_command(store, request.command_key, cell, self._list_rebalance_moves)
             if attempt.is_repeat and request.command_key in self._rebalance_results:
                 return self._rebalance_results[request.command_key]
-            placement = self._plan_rebalance()
-            if attempt.is_repeat and placement:
-                reason = "an earlier attempt has begun this rebalance, and a second one could undo a later move"
-                await record_command_failure(self._store, attempt, reason, may_have_effect=True)
-                raise RefusedError(reason)
-            result = SlotMoveList(await self._commit_moves(placement, request.operator, resets_nodesets=True))
+            try:
+                moves, placement = self._divide_planned_moves(attempt.planned_moves)
+            except RefusedError as error:
+                # Other cells may have moved their slots.
+                may_have_effect = attempt.is_repeat or len(self._membership.cluster_spec.cells) > 1
+                await record_command_failure(self._store, attempt, error.reason, may_have_effect)
+                raise
+            moves += await self._commit_moves(placement, request.operator, resets_nodesets=True)
+            result = SlotMoveList(sorted(moves, key=lambda move: move.slot))
             if request.command_key:
                 self._rebalance_results[request.command_key] = result
                 if len(self._rebalance_results) > MAX_REBALANCE_RESULT_COUNT:
                     del self._rebalance_results[next(iter(self._rebalance_results))]
             return result
+
+    def _list_rebalance_moves(self) -> tuple[PlannedMove, ...]:
+        return tuple(
+            PlannedMove(slot, self._find_server(slot), self._table.get_record(slot).move_count, node)
+            for slot, node in self._plan_rebalance().items()
+        )
+
+    def _divide_planned_moves(self, plan: Iterable[PlannedMove]) -> tuple[list[SlotMove], dict[SlotId, str]]:
+        """Return the cell's moves of `plan` that have happened, and the placement of the others if they still fit."""
+        finished_moves, placement = [], {}
+        for move in (move for move in plan if move.slot in self._membership.spec.slots_by_id):
+            record, server = self._table.get_record(move.slot), self._find_server(move.slot)
+            if server and record.owner and record.owner.node == move.target_node:
+                finished_moves.append(SlotMove(move.slot, move.source_server, server, record.epoch))
+            elif (server, record.move_count) == (move.source_server, move.move_count):
+                placement[move.slot] = move.target_node
+            else:
+                raise RefusedError(
+                    f"a failover or another command gave slot {move.slot} a new lease (epoch {record.epoch}, server "
+                    f"{server}) after this rebalance was planned, and to move it now could undo that"
+                )
+        planner = self._leases.get_planner()
+        processes = {process.node: process for process in copy_candidates(planner.capacity.ledger.list_candidates())}
+        for process in processes.values():
+            process.slot_loads = [load for load in process.slot_loads if load.slot not in placement]
+        for slot, node in placement.items():
+            if node not in processes or not processes[node].can_accept(load := planner.build_load(slot)):
+                raise RefusedError(f"process {node} has failed or is full, so the rebalance cannot give it slot {slot}")
+            processes[node].slot_loads.append(load)
+        return finished_moves, placement
 
     def _plan_rebalance(self) -> dict[SlotId, str]:
         """Move the slots on borrowed servers to the cell's own as far as they fit, and then balance those servers."""
