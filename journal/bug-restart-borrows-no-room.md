@@ -11,3 +11,6 @@
 **Test.** `test_move_before_a_rolling_restart_uses_the_room_of_another_cell` in `tests/simulation/test_loan_forecasts.py`.
 
 **Cost.** About 1 s more per rack for a full cell, and 3 s if no cell has room.
+
+**Excluded slots.** A model tester found by reading that the move waited for room for excluded slots too, which no cell lends. One such slot made a full cell refuse
+the whole move. It now stays on its server. The test is `test_excluded_slot_without_room_does_not_block_the_move_before_a_rolling_restart`.

@@ -11,6 +11,7 @@ from runctl.etcd.keys import EVENTS
 from runctl.model.cells import CellSpec
 from runctl.model.slot_ranges import compress_slots
 from runctl.protocol.queries import MoveSlots
+from runctl.runs.exclusions import exclude_slots
 from tests.simulation.faults import cut_links
 from tests.simulation.lending import divide_into_cells, power_off_servers, read_owner_servers, run_lending_script
 from tests.simulation.scenario import wait_until_capturing
@@ -84,3 +85,15 @@ def test_move_before_a_rolling_restart_uses_the_room_of_another_cell():
         assert read_owner_servers(cluster)[slot] in ("r11", "r12")
 
     run_lending_script(play_script)
+
+
+def test_excluded_slot_without_room_does_not_block_the_move_before_a_rolling_restart():
+    async def play_script(cluster, operator):
+        included_slot, excluded_slot = [slot for slot, name in enumerate(read_owner_servers(cluster)) if name == "r00"]
+        await operator.commit_change(lambda change: exclude_slots(change, frozenset([excluded_slot]), True, "broken"))
+        await asyncio.sleep(cluster.spec.ring_depth_s + 5)
+        message = MoveSlots([included_slot, excluded_slot], None, "operator", excluded_servers=["r00", "r10"])
+        await operator.controller.call(message, 5.0)
+        assert read_owner_servers(cluster)[included_slot] in ("r11", "r12")
+
+    run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (2, 3)))

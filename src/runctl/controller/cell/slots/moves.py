@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from runctl.capacity.placement import SlotLoad, copy_candidates, place_slots, plan_rebalance
 from runctl.controller.cell.slots.leases import LeaseReconciler
@@ -20,6 +20,15 @@ from runctl.transport.errors import RefusedError
 # A loan takes about 1 s. The rolling restart waits 5 s for the whole move.
 LOAN_TIMEOUT_S = 3.0
 MAX_REBALANCE_RESULT_COUNT = 100
+
+
+def _list_blocking_slots(request: MoveSlots, loads: Iterable[SlotLoad], placement: Container[SlotId]) -> list[SlotId]:
+    """Return the slots that must move and have no target.
+
+    Before a restart, an excluded slot may stay: it has nothing to save, and no cell lends room for it.
+    """
+    is_restart = bool(request.excluded_servers)
+    return [load.slot for load in loads if load.slot not in placement and not (is_restart and load.is_excluded)]
 
 
 class MoveService:
@@ -76,7 +85,7 @@ class MoveService:
             )
         loads = self._build_loads(request, [slot for slot in request.slots if slot not in finished_moves])
         placement = self._place_loads(loads, target)
-        if unplaced := [load.slot for load in loads if load.slot not in placement]:
+        if unplaced := _list_blocking_slots(request, loads, placement):
             subject = f"server {target} is down, is draining or has no" if target else "no other server has"
             raise RefusedError(f"{subject} capacity for slots {format_slots(unplaced)}; see `runctl get servers`")
         return placement
@@ -100,7 +109,7 @@ class MoveService:
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LOAN_TIMEOUT_S):
-                    while len(self._place_loads(loads, request.target_server)) < len(loads):
+                    while _list_blocking_slots(request, loads, self._place_loads(loads, request.target_server)):
                         await asyncio.sleep(self._membership.timing.heartbeat_interval_s)
         finally:
             self._leases.moving_slots = {}
