@@ -2,16 +2,21 @@
 
 Daemons dial each other on demand and keep the connection, so an API server gains a descriptor per agent at its first
 alert. One connection in each direction between two live processes cannot be a leak. Every other descriptor can.
+An etcd member gains more from each client when it becomes the leader. The client's own count includes those.
 """
 
 import contextlib
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
+from runctl.model.identifiers import NodeKind
 from runctl.node.tcp_table import ESTABLISHED_STATE, LISTEN_STATE, TcpSocket, parse_tcp_table
 from runctl.sim.processes import SimulatedProcess
+
+# A client of etcd keeps a shared channel, an idle exclusive channel and a watch (`etcd.rpc`).
+ETCD_POOL_SIZE = 3
 
 
 def list_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[SimulatedProcess, Counter[str]]:
@@ -36,12 +41,13 @@ def list_unpooled_files(processes: Iterable[SimulatedProcess]) -> dict[Simulated
     }
     for process, entries in sockets.items():
         listening_ports = {entry.local_port for entry in entries if entry.state == LISTEN_STATE}
-        pooled_connections = {
-            (peer, entry.local_port in listening_ports): f"socket:[{entry.inode}]"
-            for entry in entries
-            if (peer := owners.get((entry.remote_address, entry.local_address)))
-        }
-        files[process] -= Counter(pooled_connections.values())
+        connections: defaultdict[tuple[SimulatedProcess, bool], list[str]] = defaultdict(list)
+        for entry in entries:
+            if peer := owners.get((entry.remote_address, entry.local_address)):
+                connections[peer, entry.local_port in listening_ports].append(f"socket:[{entry.inode}]")
+        for (_, is_accepted), links in connections.items():
+            pool_size = ETCD_POOL_SIZE if is_accepted and process.kind == NodeKind.ETCD else 1
+            files[process] -= Counter(links[-pool_size:])
     return files
 
 
