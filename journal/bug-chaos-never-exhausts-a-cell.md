@@ -19,3 +19,15 @@ resumed within 0.5 s of each of the 14 faults that hid progress.
 **Test:** `tests/unit/sim/test_chaos_rules.py`, and the defects of `resume_times` in `tests/promise_check/test_checks.py`.
 
 **Cost:** Twice as many outages in a chaos trial.
+
+## Random faults still seldom exhaust a cell
+
+A trial now reports `loan_count`. It was 0 in a trial of 100 faults on `two-cells` (seed 1), with up to 11 faults at once. Five of one cell's eight
+servers must be down for seconds while the other cell has room, and a rack's fault costs both cells the same.
+
+So `test_cell_that_chaos_exhausts_borrows_capacity_and_breaks_no_promise` in `tests/cluster/cells/test_chaos.py` schedules those five power losses. They
+must pass the schedule's tolerance check, and the trial has its racing clients and all its checks. The cell borrowed, and nothing was lost. It takes 73 s.
+
+That trial of 100 faults shared its six cores with a simulation, and failed: five slots lost 0.25 s of a look-back as `ring_overrun`. Their owners on r1-s2 and
+r7-s2 were killed within 3 s, the second just after the alert. A further new owner went silent without a fault, and the cell's controller logged that it was starved.
+The next owner began 5.5 s after the alert.

@@ -141,6 +141,7 @@ class ChaosTrial:
             "lost_ticks": str(audit.lost_ticks - frontend_down_ticks),
             "healthy_moves": len(healthy_moves),
             "move_count": len(self._monitor.moves),
+            "loan_count": len(cluster.client.list_events(kind="capacity_borrowed")),
             "frontend_down_ticks": str(frontend_down_ticks),
             "verified_ticks": str(audit.verified_ticks),
             "run_count": len(cluster.client.list_runs()),
