@@ -13,7 +13,7 @@ them, a reader gets that file or its release, and no loss is indexed (`controlle
 
 Keeping the new installation from archiving those ticks was rejected, because it cannot know of absent files.
 
-**Limit.** A loss that a restore has indexed while the old files were still absent stays.
+A loss that a restore has indexed while the old files were still absent is [cancelled when they return](bug-returned-file-cancels-no-indexed-loss.md).
 
 **Test.** `tests/unit/controller/test_earlier_installation.py`.
 

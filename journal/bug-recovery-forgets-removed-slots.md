@@ -14,7 +14,8 @@ ticks like all others. Independently, a copy of a withdrawn file that may be int
 The same applies to a configured slot that none of the last 500 runs or dumps has captured: after a restore on a new installation, its older runs could not be read.
 Its log is recognized by a final tick before the end of its files (`test_new_installation_reads_a_module_whose_last_run_is_not_among_the_recent_ones`).
 
-**Limit.** If a removed slot's only files return after the recovery has ended, they are kept and can be downloaded, but `export` fails until the next recovery. This comes from reading.
+If a removed slot's only files returned after the recovery had ended, `export` failed until the next one. The run controller now repeats the archive's part of the recovery
+when the cell has no log for such a file (the last test of `tests/cluster/store/test_returned_archive.py`). Like any recovery, that waits for every archiver.
 
 **Test.** `test_recovery_restores_the_logs_of_a_removed_module_whose_disks_are_gone` on a cluster, and `test_intact_copy_of_a_withdrawn_file_stays_until_its_ticks_are_trimmed`.
 

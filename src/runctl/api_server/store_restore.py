@@ -115,6 +115,7 @@ async def plan_restore(
     trimmed_ticks = {parse_log_key(TRIMS, key): TRIMS.decode(value) for key, value, _ in entries if value}
     losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, (table, gap) in records.items() if table is LOSSES]
     puts = await plan_missing_losses(store, losses)
+    has_missing_losses = bool(puts)
     restored_records: list[CaptureRecord] = []
 
     def is_outdated(key: str, table: Table[Any], record: Any) -> bool:
@@ -152,7 +153,8 @@ async def plan_restore(
         key: stored[key].revision if key in stored else ABSENT_REVISION for key in puts.keys() - {RECOVERY.prefix}
     }
     compares |= {entry.key: entry.revision for key, entry in opposite_tags.items() if key in puts}
-    if restored_records:
+    # The run controller then checks again whether an archive file disproves a loss.
+    if restored_records or has_missing_losses:
         puts |= build_registry_version_put()
     return RestorePlan(Transaction(compares, puts), key_count)
 

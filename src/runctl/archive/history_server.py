@@ -1,6 +1,8 @@
 """Tells a run controller that recovers an older store which files were released, and which losses a file lists."""
 
 import asyncio
+import hashlib
+from pathlib import Path
 
 from runctl.archive.manifests import Manifest
 from runctl.archive.repository import FileRepository, read_release_records
@@ -47,8 +49,16 @@ class HistoryServer:
         if file is None:
             raise RefusedError(f"this archiver has no intact copy of {request.name}")
         try:
+            path = self._repository.get_path(file.name)
+            if request.needs_check and await asyncio.to_thread(_compute_sha256, path) != file.sha256:
+                raise ValueError(f"its content does not match sha256={file.sha256}")
             return FileLosses(await asyncio.to_thread(self._repository.read_losses, file))
         except Exception as error:
             # h5py reports damaged metadata with many exception types.
             self._scrubber.start_check(file.name)
             raise RefusedError(f"cannot read {file.name}: {error}") from error
+
+
+def _compute_sha256(path: Path) -> str:
+    with path.open("rb") as data_file:
+        return hashlib.file_digest(data_file, "sha256").hexdigest()

@@ -7,7 +7,7 @@ asks for. Runs and dumps decide only where files end and which are written first
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -238,4 +238,12 @@ def _split_pieces(key: FileKey, pieces: list[tuple[LogRange, float]], file_bytes
             key, build_file_ranges(log_range for log_range, _ in part), sum(byte_count for _, byte_count in part)
         )
         for part in parts.values()
+    ]
+
+
+def subtract_log_ranges(ranges: Iterable[LogRange], covered: Mapping[LogId, list[TickRange]]) -> list[LogRange]:
+    return [
+        LogRange(slot, stream, *ticks)
+        for slot, stream, start_tick, end_tick in ranges
+        for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ()))
     ]

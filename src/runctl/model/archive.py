@@ -66,6 +66,8 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     dump_numbers: tuple[int, ...] = ()
     state: FileState = FileState.STORED
     offsite_copy: OffsiteCopy | None = None
+    # The ticks of its fragments that a log had recorded as lost. Another file may have gap records for them.
+    restored_ranges: tuple[FileRange, ...] = ()
     # Only in a release log: the losses and `not_requested` ranges that the deleted file listed.
     losses: tuple[ArchiveLoss, ...] = ()
     # Only in a release log: the archiver that had this record without a checksum, if it was copied from there.

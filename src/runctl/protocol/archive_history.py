@@ -31,3 +31,5 @@ class FileLosses(Message):
 
 class ReadFileLosses(Request[FileLosses]):
     name: str
+    # Whether the copy must first pass a check of its SHA-256, which reads all of it.
+    needs_check: bool = False

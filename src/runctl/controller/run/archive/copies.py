@@ -43,7 +43,7 @@ class CopyReconciler:
     _catalogue: Catalogue
     _pool: ArchiverPool
     # Returns whether the logs have a file's records, or None if its cell does not answer.
-    _is_underground: Callable[[ArchiveFile], Awaitable[bool | None]]
+    is_underground: Callable[[ArchiveFile], Awaitable[bool | None]]
 
     def __post_init__(self) -> None:
         self.trimmed_ticks: dict[LogId, Tick] = {}
@@ -59,6 +59,8 @@ class CopyReconciler:
         self.at_risk_files: list[ArchiveFile] = []
         # The number of files that this term has catalogued although some of their ticks were trimmed already.
         self.returned_file_count = 0
+        # The number of published files that this term has added to the catalogue.
+        self.found_file_count = 0
         # The untrimmed files that cannot be archived again, because the logs have forgotten their records.
         self._forgotten_names: set[str] = set()
         # The published files that stay on their disks, but out of the catalogue while others hold their ticks.
@@ -237,6 +239,7 @@ class CopyReconciler:
         if not is_replaced:
             await self._catalogue.commit_files({name: file})
             self.returned_file_count += has_own_trimmed_ticks
+            self.found_file_count += not is_staged
             return
         self._replaced_names.add(name)
         # A published file stays, because the other files may have gap records where it has fragments.
@@ -366,7 +369,7 @@ class CopyReconciler:
         if file.name in self._forgotten_names or not self._should_archive_again(file) or self.is_partly_trimmed(file):
             return False
         # The lack of a trim proves nothing: a new installation has neither the trims nor the data.
-        if (is_underground := await self._is_underground(file)) is False:
+        if (is_underground := await self.is_underground(file)) is False:
             self._forgotten_names.add(file.name)
         if not is_underground or not self._should_archive_again(file):
             return False

@@ -45,6 +45,9 @@ class DuplicateRemover:
         # Without the entry, a loss that is recorded for the file would become final.
         if file.name in self._losses.get_losses():
             return
+        # Its replacements have gap records for some of its fragments.
+        if file.restored_ranges:
+            return
         listed = [other for other in others if _is_newer(other, file) and self._has_current_copy(other)]
         unlisted = self._select_unlisted_replacements(file)
         if not self._copies.list_uncovered_ranges(file, [*listed, *released, *unlisted], may_be_released=False):

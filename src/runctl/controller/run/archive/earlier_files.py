@@ -2,6 +2,7 @@
 
 A new installation archives each log from tick 0, except for the ticks that the catalogue has. If old files are released
 or absent then, a new file says that nothing was requested before its `start_tick`. The old files disprove that.
+A file also takes precedence in its `restored_ranges`, where another has the gap records of a cancelled loss.
 """
 
 from collections.abc import Iterable
@@ -12,9 +13,10 @@ from msgspec.structs import replace
 from runctl.controller.archive_planning import collect_log_ranges
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.release_logs import ReleaseLogs
-from runctl.model.archive import ArchiveFile, FileRange, clip_file_ranges, find_file_range
+from runctl.model.archive import ArchiveFile, FileRange, clip_file_ranges, find_file_range, has_common_ticks
 from runctl.model.gaps import Gap, LogGap
 from runctl.model.identifiers import SlotId
+from runctl.model.slot_ranges import compress_slots
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges
 from runctl.protocol.archive import StreamRanges
 
@@ -25,13 +27,17 @@ class EarlierFiles:
     _releases: ReleaseLogs
 
     def remove_disproved_gaps(self, file: ArchiveFile, gaps: Iterable[LogGap]) -> list[LogGap]:
-        """Return the `gaps` that `file` lists, without the `not_requested` ticks of which an earlier file has data."""
+        """Return the `gaps` that `file` lists, without the ticks of which another file is known to have data."""
+        restored = collect_log_ranges(
+            StreamRanges(file.stream, other.restored_ranges) for other in self._list_restoring_files(file)
+        )
         covered = collect_log_ranges(StreamRanges(file.stream, ranges) for _, ranges in self._list_earlier_data(file))
         return [
             LogGap(slot, stream, Gap(*ticks, gap.reason))
             for slot, stream, gap in gaps
             for ticks in subtract_ranges(
-                [(gap.start_tick, gap.end_tick)], () if gap.reason.is_loss else covered.get((slot, stream), ())
+                [(gap.start_tick, gap.end_tick)],
+                [*restored.get((slot, stream), ()), *(() if gap.reason.is_loss else covered.get((slot, stream), ()))],
             )
         ]
 
@@ -42,6 +48,18 @@ class EarlierFiles:
         """
         own_range, start_tick, end_tick = file.find_range(slot), MIN_TICK, MAX_TICK
         assert own_range
+        restoring_files = self._list_restoring_files(file)
+        for restoring_file in restoring_files:
+            for restored in (part for part in restoring_file.restored_ranges if find_file_range([part], slot)):
+                if restored.end_tick <= tick:
+                    start_tick = max(start_tick, restored.end_tick)
+                elif restored.start_tick > tick:
+                    end_tick = min(end_tick, restored.start_tick)
+                else:
+                    return replace(restoring_file, ranges=(restored,)), tick
+        if restoring_files:
+            # Other slots have other restored ranges.
+            file = replace(file, ranges=(replace(own_range, slot_ranges=compress_slots([slot])),))
         for other, ranges in self._list_earlier_data(file):
             part = find_file_range(clip_file_ranges(ranges, own_range.start_tick, own_range.end_tick), slot)
             if part is None:
@@ -53,6 +71,10 @@ class EarlierFiles:
             else:
                 return self.locate_tick(other, slot, tick) if other else (None, part.end_tick)
         return replace(file, ranges=clip_file_ranges(file.ranges, start_tick, end_tick)), tick
+
+    def _list_restoring_files(self, file: ArchiveFile) -> list[ArchiveFile]:
+        others = (self._catalogue.files[name] for name in sorted(self._catalogue.restoring_names - {file.name}))
+        return [other for other in others if has_common_ticks(file, other)]
 
     def _list_earlier_data(self, file: ArchiveFile) -> list[tuple[ArchiveFile | None, tuple[FileRange, ...]]]:
         """Return the ranges that precede the data of `file`: each stored file's, then released ones with None."""

@@ -119,6 +119,7 @@ class ArchiveReconciler:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._pool.run())
             group.create_task(self._recovery.run())
+            group.create_task(self._recovery.loss_canceller.run())
             await self._reconcile_forever()
 
     async def _reconcile_forever(self) -> None:

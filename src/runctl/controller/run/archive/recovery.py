@@ -12,10 +12,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl.controller.archive_planning import collect_log_ranges
+from runctl.controller.archive_planning import collect_log_ranges, subtract_log_ranges
 from runctl.controller.run.archive.archivers import ArchiverPool, ArchiverView
 from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
+from runctl.controller.run.archive.disproved_losses import LossCanceller
 from runctl.controller.run.archive.duplicates import DuplicateRemover
 from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
 from runctl.controller.run.archive.skipped_ticks import list_skipped_losses
@@ -37,7 +38,7 @@ from runctl.model.archive import (
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.gaps import GapReason, LogGap
 from runctl.model.identifiers import CellId, Stream
-from runctl.model.ticks import MIN_TICK, TickRange, clip_ranges, subtract_ranges
+from runctl.model.ticks import MIN_TICK, TickRange, clip_ranges
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
 from runctl.protocol.archive import CopyState, RestoredLogs, RestoreRemovedLogs, StreamRanges
 from runctl.protocol.archive_history import ReadFileLosses
@@ -63,9 +64,12 @@ class ArchiveRecovery:
         self._view = self._store.mirror.get_view(ARCHIVE_REBUILD)
         self._releases = self._copies.releases
         self._duplicates = DuplicateRemover(self._catalogue, self._pool, self._copies, self._losses)
+        self.loss_canceller = LossCanceller(self._store, self._membership, self._catalogue, self._pool, self._copies)
         self._losses_by_file: dict[str, list[LogGap]] = {}
         # The files whose ticks have been removed from the losses without a file.
         self._subtracted_names: set[str] = set()
+        # The untrimmed files that need no further recovery.
+        self._examined_names: set[str] = set()
         self._has_catalogued_files = False
         self._compared_return_count: int | None = None
 
@@ -113,7 +117,35 @@ class ArchiveRecovery:
             if (rebuild := self._view.get()) is not None and self._has_catalogued_files:
                 with contextlib.suppress(StoreUnavailableError, TransportError):
                     await self._examine_trimmed_ticks(rebuild)
+            elif rebuild is None and self._copies.are_trims_known:
+                await self._resume_for_removed_logs()
             await asyncio.sleep(SCAN_INTERVAL_S)
+
+    async def _resume_for_removed_logs(self) -> None:
+        """Repeat the archive's recovery if a file has returned whose slots are removed, and have no log any more."""
+        self._examined_names.intersection_update(self._catalogue.untrimmed_files)
+        for name in sorted(self._catalogue.untrimmed_files.keys() - self._examined_names):
+            file = self._catalogue.untrimmed_files.get(name)
+            if file and file.state is FileState.STORED and self._has_untrimmed_removed_log(file):
+                is_underground = await self._copies.is_underground(file)
+                if is_underground is None:
+                    return
+                # A trim during the query also takes the records out of the log.
+                if not is_underground and self._has_untrimmed_removed_log(file):
+                    key, rebuild = ARCHIVE_REBUILD.prefix, build_archive_rebuild(self._copies.trimmed_ticks)
+                    transaction = Transaction({key: ABSENT_REVISION}, {key: ARCHIVE_REBUILD.encode(rebuild)})
+                    if (await self._store.commit(transaction)).outcome is Outcome.APPLIED:
+                        self._examined_names.add(name)
+                    return
+            self._examined_names.add(name)
+            await asyncio.sleep(0)
+
+    def _has_untrimmed_removed_log(self, file: ArchiveFile) -> bool:
+        slots = self._membership.spec.slots_by_id
+        return any(
+            slot not in slots and start_tick >= self._copies.trimmed_ticks.get((slot, stream), MIN_TICK)
+            for slot, stream, start_tick, _ in iterate_log_ranges(file.stream, file.ranges)
+        )
 
     def _count_read_logs(self) -> int:
         return sum(view.is_current and self._releases.has_read_log(view) for view in self._pool.views.values())
@@ -138,7 +170,7 @@ class ArchiveRecovery:
         """Without an entry, the ticks of a file on an unmounted volume become losses that its return cannot cancel."""
         released = collect_log_ranges(self._releases.list_ranges())
         for _, file in sorted(self._releases.vanished_files.items(), reverse=True):
-            unreleased = _subtract_covered(iterate_log_ranges(file.stream, file.ranges), released)
+            unreleased = subtract_log_ranges(iterate_log_ranges(file.stream, file.ranges), released)
             uncovered = _subtract_files(unreleased, self._catalogue.list_overlapping_files(file))
             if uncovered and file.name not in self._catalogue.files:
                 await self._catalogue.commit_files({file.name: file})
@@ -154,6 +186,8 @@ class ArchiveRecovery:
             file
             for file in self._copies.underreplicated_files
             if self._has_no_copy(file) and not (file.name in losses and losses[file.name].reason.is_loss)
+            # Another file has only gap records for those.
+            if not file.restored_ranges
         ]
         if not files:
             return
@@ -161,7 +195,7 @@ class ArchiveRecovery:
         published = [copy.file for copy in copies if copy.state is CopyState.PUBLISHED]
         covered, replaced = collect_log_ranges([*published, *self._releases.list_ranges()]), []
         for file in filter(self._copies.is_partly_trimmed, files):
-            if not _subtract_covered(self._losses.iterate_trimmed_ranges(file), covered):
+            if not subtract_log_ranges(self._losses.iterate_trimmed_ranges(file), covered):
                 replaced.append(file)
             await asyncio.sleep(0)
         await self._commit_states(replaced, FileState.WITHDRAWN)
@@ -249,6 +283,7 @@ class ArchiveRecovery:
         for index in range(0, len(puts), KEYS_PER_TRANSACTION):
             batch = dict(puts[index : index + KEYS_PER_TRANSACTION])
             result = await self._store.commit(Transaction(dict.fromkeys(batch, ABSENT_REVISION), batch))
+            self.loss_canceller.request_check()
             if result.outcome is not Outcome.APPLIED:
                 raise StoreUnavailableError(f"the commit of archived losses has outcome={result.outcome.name}")
 
@@ -318,12 +353,4 @@ def _has_overlap(file: ArchiveFile, ranges_by_log: Mapping[LogId, list[TickRange
 
 
 def _subtract_files(ranges: Iterable[LogRange], files: Iterable[ArchiveFile | StreamRanges]) -> list[LogRange]:
-    return _subtract_covered(ranges, collect_log_ranges(files))
-
-
-def _subtract_covered(ranges: Iterable[LogRange], covered: Mapping[LogId, list[TickRange]]) -> list[LogRange]:
-    return [
-        LogRange(slot, stream, *ticks)
-        for slot, stream, start_tick, end_tick in ranges
-        for ticks in subtract_ranges([(start_tick, end_tick)], covered.get((slot, stream), ()))
-    ]
+    return subtract_log_ranges(ranges, collect_log_ranges(files))

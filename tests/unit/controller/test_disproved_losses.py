@@ -1,0 +1,91 @@
+"""A file that returns with fragments of ticks that the loss index lists."""
+
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.archive.history_server import HistoryServer
+from runctl.controller.run.archive.disproved_losses import LossCanceller
+from runctl.etcd.keys import LOSSES
+from runctl.etcd.store import Transaction
+from runctl.model.gaps import Gap, GapReason, LogGap
+from runctl.model.identifiers import Stream
+from runctl.protocol.archive_history import FileLosses, ReadFileLosses
+from runctl.transport.errors import RefusedError
+from tests.support.storage_node import run_in_loop
+from tests.unit.archive.test_transfers import NAME, serve_published_file
+from tests.unit.controller.test_archive_copies import build_file
+from tests.unit.controller.test_archive_recovery import add_copies
+from tests.unit.controller.test_earlier_installation import create_surface, locate_tick
+
+OLD_FILE = build_file("run000001_raw_0001-000001.hdf5", 0, 100)
+# It has the stored data that preceded the hole, and gap records for the rest.
+NEW_FILE = replace(build_file("run000001_raw_0002-000001.hdf5", 0, 200), sha256="b")
+LOSS, REAL_LOSS = Gap(30, 150, GapReason.RING_OVERRUN), Gap(50, 60, GapReason.RING_OVERRUN)
+
+
+async def create_surface_with_returned_file(is_old_file_intact=True):
+    async def read_file_losses(_node, request, _timeout_s):
+        if request.needs_check and not is_old_file_intact:
+            raise RefusedError("its content does not match")
+        return FileLosses([LogGap(0, Stream.RAW, REAL_LOSS if request.name == OLD_FILE.name else LOSS)])
+
+    surface = await create_surface(NEW_FILE)
+    surface.membership.call_member = read_file_losses
+    await surface.store.commit(Transaction({}, {LOSSES.build_key(0, Stream.RAW, LOSS.start_tick): LOSSES.encode(LOSS)}))
+    add_copies(surface, OLD_FILE)
+    await surface.reconciler.reconcile_copies()
+    return surface
+
+
+async def cancel_losses(surface):
+    """Act as a new term, and return the ranges that are still lost."""
+    canceller = LossCanceller(surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler)
+    for _ in range(3):
+        await canceller.cancel_losses()
+    entries, _ = await surface.store.etcd.get_range(LOSSES.prefix, LOSSES.prefix_end)
+    return [(gap.start_tick, gap.end_tick) for gap in (LOSSES.decode(value) for _, value, _ in entries)]
+
+
+@run_in_loop
+async def test_only_the_ticks_of_the_returned_fragments_are_no_longer_lost():
+    surface = await create_surface_with_returned_file()
+    assert await cancel_losses(surface) == [(50, 60), (100, 150)]
+    assert [(await locate_tick(surface, tick))[0] for tick in (30, 99, 100)] == [*2 * [OLD_FILE.name], NEW_FILE.name]
+
+
+@run_in_loop
+async def test_reader_leaves_a_file_where_another_has_restored_its_ticks():
+    surface = await create_surface_with_returned_file()
+    await cancel_losses(surface)
+    located = [surface.reconciler.earlier_files.locate_tick(NEW_FILE, 0, tick)[0] for tick in (0, 30, 50)]
+    expected = [(NEW_FILE.name, 30), (OLD_FILE.name, 50), (NEW_FILE.name, 60)]
+    assert [(file.name, file.end_tick) for file in located] == expected
+
+
+@run_in_loop
+async def test_loss_stays_until_its_ticks_are_trimmed():
+    surface = await create_surface_with_returned_file()
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = 40
+    assert await cancel_losses(surface) == [(40, 150)]
+    surface.reconciler.trimmed_ticks[0, Stream.RAW] = 200
+    assert await cancel_losses(surface) == [(50, 60), (100, 150)]
+
+
+@run_in_loop
+async def test_copy_that_fails_its_check_cancels_no_loss():
+    surface = await create_surface_with_returned_file(is_old_file_intact=False)
+    assert await cancel_losses(surface) == [(30, 150)]
+    assert await surface.read_stored_files() == [NEW_FILE]
+
+
+@run_in_loop
+async def test_archiver_checks_the_whole_copy_on_request(tmp_path):
+    repository, _ = await serve_published_file(tmp_path)
+    server, request = HistoryServer(repository, Mock()), ReadFileLosses(NAME, needs_check=True)
+    await server._read_file_losses(None, request)
+    with repository.get_path(NAME).open("ab") as data_file:
+        data_file.write(b"x")
+    with pytest.raises(RefusedError, match="sha256"):
+        await server._read_file_losses(None, request)
