@@ -7,15 +7,20 @@ import pytest
 
 from runctl.log.writer import LogWriter
 from runctl.model.leases import WriterRole
+from runctl.model.ticks import to_seconds
 from runctl.model.timing import IDLE_INTERVAL_S
 from runctl.protocol.windows import SetWindows
+from runctl.readout.capture import SlotCapture
 from runctl.readout.peers import PeerExchange
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs
 
 SLOT = 1
-# Equal to HELP_DELAY_S, but not imported, so that a lower HELP_DELAY_S does not shorten it.
-OWNER_ALERT_DELAY_S = 0.25
+# Longer than the standby delay, after which a standby would replace an owner that it takes for dead.
+OWNER_ALERT_DELAY_S = 0.35
+# The documented age of unclaimed ticks from which a standby helps a live owner: 0.25 s and the flush interval.
+# It is not imported, so that a lower HELP_DELAY_S fails the test.
+MIN_HELP_AGE_S = 0.35
 
 
 def spy_on(owner, name):
@@ -56,21 +61,45 @@ async def fail_owner_just_before_an_alert(cluster, operator):
         await operator.record_alert(alert)
 
 
-async def deliver_alert_late_to_the_owner(cluster, operator):
+async def deliver_alert_late_to_the_owner(cluster, operator, delay_s):
+    """Return the roles that have read the slot."""
     _, standby = await wait_until_idle(cluster, operator)
     alert = operator.build_alert(0.0)
-    with spy_on(LogWriter, "queue_chunks") as queue_chunks:
+    with spy_on(LogWriter, "queue_chunks") as queue_chunks, spy_on(SlotCapture, "start_read") as start_read:
         await deliver_window(cluster, operator, alert, standby)
-        # Longer than the standby delay. After the help delay the standby would rightly take the unclaimed ticks.
-        await asyncio.sleep(OWNER_ALERT_DELAY_S)
+        await asyncio.sleep(delay_s)
         await operator.record_alert(alert)
         await asyncio.sleep(2)
-    assert list_reading_roles(queue_chunks) == {WriterRole.OWNER}
+    for capture, read, present_tick, _ in (call.args for call in start_read.call_args_list):
+        if read.slot == SLOT and capture.lease.role is WriterRole.STANDBY:
+            assert read.is_help and to_seconds(present_tick - alert.accepted_tick) > MIN_HELP_AGE_S
+    return list_reading_roles(queue_chunks)
+
+
+async def deliver_alert_to_the_owner_before_the_help_delay(cluster, operator):
+    assert await deliver_alert_late_to_the_owner(cluster, operator, 0.25) == {WriterRole.OWNER}
+
+
+async def deliver_alert_to_the_owner_at_the_help_delay(cluster, operator):
+    assert WriterRole.OWNER in await deliver_alert_late_to_the_owner(cluster, operator, OWNER_ALERT_DELAY_S)
+
+
+async def deliver_alert_to_the_owner_within_a_longer_help_delay(cluster, operator):
+    """Help is then no reason for the standby to read, so any read shows that it takes the owner for dead."""
+    with patch("runctl.readout.scheduler.HELP_DELAY_S", 0.5):
+        assert await deliver_alert_late_to_the_owner(cluster, operator, OWNER_ALERT_DELAY_S) == {WriterRole.OWNER}
 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize(
-    "play_script", [count_idle_reports, fail_owner_just_before_an_alert, deliver_alert_late_to_the_owner]
+    "play_script",
+    [
+        count_idle_reports,
+        fail_owner_just_before_an_alert,
+        deliver_alert_to_the_owner_before_the_help_delay,
+        deliver_alert_to_the_owner_at_the_help_delay,
+        deliver_alert_to_the_owner_within_a_longer_help_delay,
+    ],
 )
 def test_idle_writers(play_script, seed):
     run_script(play_script, seed)
