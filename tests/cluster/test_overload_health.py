@@ -1,3 +1,4 @@
+import time
 from itertools import groupby
 
 import pytest
@@ -12,26 +13,35 @@ from tests.support.waiting import wait_until
 def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_before_the_first_loss(start_cluster):
     overrides = {"simulation.traffic_classes.busy.raw_bytes_per_s": 60_000_000, "dump.pretrigger_s": 0.1}
     cluster = start_cluster("small", overrides)
-    client, statuses = cluster.client, []
+    client, statuses, headroom_bounds_s = cluster.client, [], []
     client.start_run(is_raw=True)
     wait_for_capture(cluster, 2)
+    # The earliest monotonic time at which the headroom can reach 0.
+    overrun_time = time.monotonic() + wait_until(lambda: client.get_status().min_ring_headroom_s)
     cluster.inject_fault(
         "slow-disk", *(f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.STORAGE)), delay_s=1
     )
 
     def is_overrun_near():
-        if (status := client.get_status()).min_ring_headroom_s is None:
-            assert status.health != "healthy" or not statuses or statuses[-1].min_ring_headroom_s >= 6
+        """A starved controller reports no headroom. That status is judged by the lowest headroom that is possible."""
+        nonlocal overrun_time
+        request_time = time.monotonic()
+        statuses.append(client.get_status())
+        if (headroom_s := statuses[-1].min_ring_headroom_s) is None:
+            headroom_bounds_s.append(overrun_time - time.monotonic())
             return False
-        statuses.append(status)
-        return statuses[-1].min_ring_headroom_s < 0.5
+        overrun_time = request_time + headroom_s
+        headroom_bounds_s.append(headroom_s)
+        return headroom_s < 0.5
 
     wait_until(is_overrun_near, 120)
     assert statuses[-1].health == "degraded" and client.list_runs()[0].lost_ticks == 0
     with pytest.raises(CommandRefusedError, match="degraded"):
         client.next_run()
     assert [health for health, _ in groupby(status.health for status in statuses)][-2:] == ["at_risk", "degraded"]
-    assert "healthy" not in {status.health for status in statuses if status.min_ring_headroom_s < 6}
+    assert "healthy" not in {
+        status.health for status, bound_s in zip(statuses, headroom_bounds_s, strict=True) if bound_s < 6
+    }
 
 
 def test_overload_benchmark_finishes_with_an_announced_and_correctly_recorded_loss(tmp_path):
