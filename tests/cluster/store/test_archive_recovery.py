@@ -115,6 +115,36 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     assert bool(second.lost_ticks) == bool(client.get_run(2).lost_ticks) == are_files_destroyed
 
 
+@pytest.mark.parametrize("are_files_destroyed", [False, True])
+def test_rollback_before_the_storage_nodes_have_trimmed_loses_nothing(start_cluster, are_files_destroyed):
+    """The nodes poll for a trim once a second. Their snapshots reproduce the disks of that second without a race."""
+    cluster = start_cluster(overrides={"processes": []})
+    client = cluster.client
+    cluster.inject_fault("snapshot-disk", *list_targets(cluster, NodeKind.ETCD))
+    cluster.inject_fault("power-loss", "site/surface")
+    run = take_run(cluster)
+    expected = client.verify_data(DataSelection(run=1))
+    cluster.inject_fault("snapshot-disk", *list_targets(cluster, NodeKind.STORAGE))
+    cluster.restore("site/surface")
+    wait_until_trimmed(cluster, run.stop_tick, run_number=1)
+    epochs = read_epochs(cluster)
+
+    cluster.inject_fault("power-loss", "all")
+    cluster.inject_fault("rollback-disk", *list_targets(cluster, NodeKind.ETCD, NodeKind.STORAGE))
+    for path in list_surface_paths(cluster) if are_files_destroyed else ():
+        path.unlink()
+        (path.parents[1] / "manifests" / f"{path.name}.json").unlink(missing_ok=True)
+    cluster.restore("site/underground")
+    wait_for_new_epochs(cluster, epochs)
+    assert not asyncio.run(have_storage_nodes_trimmed(cluster, run.stop_tick))
+    assert not repeat_until_accepted(lambda: client.get_run(1)).lost_ticks
+    cluster.restore("all")
+    wait_for_archive_recovery(cluster)
+    actual = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=1)))
+    assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
+    assert not (actual.lost_ticks or actual.released_ticks or client.get_run(1).lost_ticks)
+
+
 def archive_incomplete_dump(cluster):
     """Return the dump's record and its verification."""
     client = cluster.client

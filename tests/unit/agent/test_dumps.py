@@ -1,11 +1,14 @@
 """The dump events that follow from schedules and alerts. The monotonic clock reads 0 at detector time 1,000 s."""
 
 import json
+from types import SimpleNamespace
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.agent.alerts import HeldAlerts
+from runctl.agent.daemon import Agent
 from runctl.agent.dump_announcer import DumpAnnouncer
 from runctl.agent.dumps import DumpTracker
 from runctl.agent.monitor_protocol import ActiveDump
@@ -28,8 +31,13 @@ def build_alert(window, is_drill=False):
 
 
 def list_events(inputs_by_time, adopted=None, held_alerts=()):
-    tracker, announcer, events = DumpTracker(), DumpAnnouncer(), []
+    tracker = DumpTracker()
     tracker.restore_state(adopted, held_alerts)
+    return list_tracker_events(tracker, inputs_by_time)
+
+
+def list_tracker_events(tracker, inputs_by_time):
+    announcer, events = DumpAnnouncer(), []
     for now in range(300):
         if isinstance(item := inputs_by_time.get(now), Schedule):
             tracker.observe_schedule(item, to_ticks(1000 + now), now)
@@ -63,6 +71,23 @@ def test_a_restarted_agent_keeps_the_dump_of_its_monitors_until_a_schedule_corre
     assert list_events({5: Schedule()}, adopted, held_alerts) == [(0, "dump_start"), (100, "dump_end")]
     cancelled = Schedule(windows=(build_window(1000, 1010),))
     assert list_events({10: cancelled}, adopted, held_alerts) == [(0, "dump_start"), (10, "dump_end")]
+
+
+@pytest.mark.parametrize("is_drill", [False, True])
+def test_a_restarted_agent_without_an_alert_file_keeps_the_dump_of_its_monitors(tmp_path, monkeypatch, is_drill):
+    def list_events_after_restart(inputs_by_time):
+        previous, tracker = DumpTracker(), DumpTracker()
+        previous.observe_alert(build_alert(build_window(1000, 1100), is_drill), 0)
+        held_alerts = HeldAlerts(tmp_path, Mock(), lambda alert: tracker.observe_alert(alert, 0), lambda: None)
+        agent = SimpleNamespace(_dumps=tracker, _relay=SimpleNamespace(alerts=held_alerts))
+        Agent._adopt_dump(agent, [previous.find_active_dump(0)])
+        return list_tracker_events(tracker, inputs_by_time)
+
+    monkeypatch.setattr("runctl.agent.daemon.time", SimpleNamespace(monotonic=lambda: 0))
+    assert list_events_after_restart({5: Schedule()}) == [(0, "dump_start"), (100, "dump_end")]
+    if is_drill:
+        cancelled = Schedule(windows=(build_window(1000, 1010),))
+        assert list_events_after_restart({10: cancelled}) == [(0, "dump_start"), (10, "dump_end")]
 
 
 def test_a_drill_whose_cancellation_was_missed_ends_with_the_next_schedule():
