@@ -1,6 +1,11 @@
 """Waiting until a dump has a number, or a run or dump has no pending ticks."""
 
+import time
+
 from tests.support.waiting import wait_until
+
+# An API server waits 1.5 s for etcd to record an alert. Each of its two timers can fire 1 ms early.
+MIN_UNNUMBERED_REPLY_DURATION_S = 1.498
 
 
 def wait_for_dump(cluster, number, timeout_s=60):
@@ -26,6 +31,15 @@ def wait_for_dump_number(client, result):
     return result.number or wait_until(find_number)
 
 
-def send_numbered_alert(client, *arguments, **options):
+def send_checked_alert(client, *arguments, **options):
+    """Require a dump number in the reply, unless the API server has waited its whole timeout for etcd."""
+    start_time = time.monotonic()
     result = client.send_alert(*arguments, **options)
+    duration_s = time.monotonic() - start_time
+    assert result.number or duration_s >= MIN_UNNUMBERED_REPLY_DURATION_S, f"no number after {duration_s=}: {result}"
+    return result
+
+
+def send_numbered_alert(client, *arguments, **options):
+    result = send_checked_alert(client, *arguments, **options)
     return result.model_copy(update={"number": wait_for_dump_number(client, result)})

@@ -114,7 +114,6 @@ def test_bad_selection_is_refused_and_writes_nothing(cluster, paused_run, tmp_pa
 
 
 def test_export_of_a_dump_in_progress_says_that_ticks_are_pending(cluster, tmp_path):
-    # The reply has no dump number if etcd is slow. A repeat of the alert has it once the alert is recorded.
     dump = send_numbered_alert(cluster.client, "drill", is_drill=True)
     result = run_cli(cluster, "export", "--dump", dump.number, "--output", tmp_path)
     cluster.client.cancel_drill(dump.number)

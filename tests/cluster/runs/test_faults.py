@@ -18,7 +18,7 @@ from tests.support.controllers import (
 )
 from tests.support.progress import get_present_tick, read_acknowledged_ticks, sleep_until_tick
 from tests.support.promises import check_promises
-from tests.support.run_checks import wait_for_dump, wait_for_dump_number, wait_for_run
+from tests.support.run_checks import send_checked_alert, wait_for_dump, wait_for_dump_number, wait_for_run
 from tests.support.waiting import wait_until
 
 SHORT_DUMP = {"dump.duration_s": 4, "dump.pretrigger_s": 1}
@@ -143,10 +143,10 @@ def test_wall_clock_step_during_a_dump_and_a_failover_changes_nothing(start_clus
     client = cluster.client
     run = client.start_run(duration_s=1800)
     sleep_until_tick(cluster, run.start_tick + to_ticks(1))
-    first = client.send_alert()
+    first = send_checked_alert(client)
     cluster.inject_fault("clock-step", "all", offset_s=offset_s)
     cluster.inject_fault("power-loss", "rack/r1")
-    second = client.send_alert()
+    second = send_checked_alert(client)
     assert 0 < to_seconds(second.accepted_tick - first.accepted_tick) < 60
     stopped = client.stop_run(run_number=run.number)
     for alert in (first, second):
