@@ -192,6 +192,17 @@ def test_duplicate_explains_a_followers_higher_epoch():
     assert not any(CHECKS_BY_NAME["follower_epochs"](record))
 
 
+@pytest.mark.parametrize(("epoch", "expected_count"), [(1, 0), (0, 1)])
+def test_followers_epoch_must_not_decrease_from_one_page_to_the_next(epoch, expected_count):
+    record = build_record()
+    block = {"start_tick": 12 * SECOND, "end_tick": 13 * SECOND, "corrupt_ticks": []}
+    block["fragments"] = [[12 * SECOND, 13 * SECOND, epoch, 16, 99]]
+    record["runs"][0]["files"][0]["logs"][0]["fragments"] += block["fragments"]
+    record["calls"].append(build_call(13, "/slots/0/log", [block], parameters={"stream": "reduced"}))
+    violations = list(CHECKS_BY_NAME["followers"](record))
+    assert ["decreasing epoch" in violation for violation in violations] == expected_count * [True]
+
+
 def test_unfinished_scenario_fails():
     assert not build_report(build_record("errors", ["timeout"]))["ok"]
 

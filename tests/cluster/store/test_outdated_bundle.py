@@ -39,12 +39,15 @@ def test_wiped_first_member_founds_no_second_store(start_cluster, is_cut_off):
     directory = cluster.get_node_directory("etcd-r1-s3") / DATA_DIRECTORY
     cluster_id = read_cluster_id(directory)
 
+    # The output survives the wipe, so only what follows this offset is searched.
+    log_path = get_output_path(directory.parents[1], "etcd-r1-s3")
+    offset = log_path.stat().st_size
     if is_cut_off:
         cluster.inject_fault("network-partition", "server/r1-s3")
     cluster.inject_fault("wipe-disk", "server/r1-s3")
     if is_cut_off:
-        log_path = get_output_path(directory.parents[1], "etcd-r1-s3")
-        wait_until(lambda: log_path.exists() and re.search("starting etcd|waiting for", log_path.read_text()), 60)
+        pattern = re.compile(rb"started with pid=.*?(starting etcd|waiting for)", re.DOTALL)
+        assert wait_until(lambda: pattern.search(log_path.read_bytes(), offset), 60)[1] == b"waiting for"
         cluster.restore("server/r1-s3")
     assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
     wait_for_voters(cluster)

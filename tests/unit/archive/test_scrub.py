@@ -211,3 +211,17 @@ async def test_copy_with_a_wrong_manifest_is_checked_against_the_catalogue(tmp_p
     await Archiver(repository, None).handle_poll(None, build_poll(missing_files=[file]))
     await scrub_until_reported(repository, CopyState.PUBLISHED)
     assert open_repository(tmp_path).get_published_file(NAME) == file
+
+
+@run_in_loop
+async def test_report_distinguishes_an_unreadable_copy_from_a_damaged_one(tmp_path, monkeypatch):
+    repository, _ = await serve_published_file(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(scrub, "compute_sha256", raise_io_error)
+        await Scrubber(repository).start_check(NAME)
+    report = await Archiver(repository, None).handle_poll(None, build_poll())
+    assert "Input/output error" in report.changes[NAME].read_error
+    corrupt_payload(repository.get_path(NAME))
+    await Scrubber(repository).start_check(NAME)
+    copy = (await Archiver(repository, None).handle_poll(None, build_poll())).changes[NAME]
+    assert (copy.state, copy.read_error) == (CopyState.DAMAGED, "")
