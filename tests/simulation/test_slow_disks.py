@@ -6,12 +6,14 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from runctl.etcd.keys import EVENTS
 from runctl.model.health import Health
 from runctl.model.leases import WriterRole
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetHealth
 from tests.simulation import scenario
 from tests.simulation.faults import kill_nodes, restart_nodes
+from tests.simulation.health_checks import run_health_script
 from tests.simulation.lending import divide_into_cells, read_loans, run_lending_script
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power, is_listed
 from tests.simulation.test_storage_repair import check_copies, list_nodes, restart_with_disk, run_storage_script
@@ -141,3 +143,18 @@ def test_storage_loan_is_kept_until_the_dump_has_ended():
         assert not read_loans(cluster)
 
     run_lending_script(play_script, edit_spec=edit_spec)
+
+
+def test_storage_loan_that_is_needed_again_after_each_return_is_kept_longer():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        for name in list_cell_disks(cluster, 0):
+            cluster.disks[name].get_latency = lambda: 0.001 if is_borrowing() else 1.5
+
+        def is_borrowing():
+            return any(borrower.storage_nodes for borrower in read_loans(cluster).values())
+
+        await asyncio.sleep(100)
+        assert 1 <= [event.kind for event in cluster.read_table(EVENTS).values()].count("capacity_returned") <= 3
+
+    run_health_script(play_script, edit_spec=divide_into_cells)

@@ -37,6 +37,11 @@ from runctl.node.signals import Signal
 
 # Each cell answers a request this much later than the previous one, so that they seldom race for it.
 LENDING_STAGGER_S = 0.1
+# After a storage loan, its data is copied to the cell's own disks. If that stalls them, the cell borrows again. So a
+# loan that follows a return within this time is kept this many times longer than the previous one, up to the limit.
+REPEATED_LOAN_WINDOW_S = 60.0
+STORAGE_BACKOFF_FACTOR = 4
+MAX_STORAGE_BACKOFF = 64
 
 
 def _sum_loads(loads: Collection[SlotLoad]) -> CapacityShare:
@@ -97,7 +102,9 @@ class LoanReconciler:
         self._view = self._store.mirror.get_view(LOANS)
         self._clock = self._membership.clock
         self._changed = Signal()
-        self._grant_time = -math.inf
+        self._grant_time = self._storage_return_time = -math.inf
+        # The multiple of the eviction timeout for which unneeded storage is kept.
+        self._storage_backoff = 1
         # The other cells that request something, and the borrowed nodes of which this cell has more than it needs.
         self._requests = DurationTracker()
         self._surpluses = DurationTracker()
@@ -126,6 +133,12 @@ class LoanReconciler:
         old, new = ((loans or {}).get(self._cell, Borrower()) for loans in (old_loans, new_loans))
         if _list_granted_nodes(old, new):
             self._grant_time = self._clock.time
+        if old.storage_nodes and not new.storage_nodes:
+            self._storage_return_time = self._clock.time
+        elif new.storage_nodes and not old.storage_nodes:
+            is_repeat = self._clock.time - self._storage_return_time < REPEATED_LOAN_WINDOW_S
+            backoff = STORAGE_BACKOFF_FACTOR * self._storage_backoff if is_repeat else 1
+            self._storage_backoff = min(backoff, MAX_STORAGE_BACKOFF)
         self._leases.queue_refresh()
         self._changed.notify()
 
@@ -230,7 +243,12 @@ class LoanReconciler:
         if self._build_storage_request(home_nodes) is None and not self._store.control.is_dump_in_progress:
             surplus_nodes += borrower.storage_nodes
         self._surpluses.observe_keys(surplus_nodes, self._clock.time)
-        returned = {node for node in surplus_nodes if self._surpluses.get_duration(node) > timing.eviction_timeout_s}
+        backoffs = dict.fromkeys(borrower.storage_nodes, self._storage_backoff)
+        returned = {
+            node
+            for node in surplus_nodes
+            if self._surpluses.get_duration(node) > backoffs.get(node, 1) * timing.eviction_timeout_s
+        }
         shares = borrower.shares | {node: share for node, share in used_shares.items() if node in returned}
         excluded_servers = dict.fromkeys(self._get_blocked_slots(), self._leases.list_blocked_servers())
         excluded_servers |= self._leases.moving_slots
