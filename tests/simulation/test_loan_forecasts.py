@@ -7,13 +7,21 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from runctl.controller.cell.slots.eviction import EXCLUSIVE_CRASH_COUNT
 from runctl.etcd.keys import EVENTS
 from runctl.model.cells import CellSpec
+from runctl.model.identifiers import NodeKind
 from runctl.model.slot_ranges import compress_slots
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.exclusions import exclude_slots
-from tests.simulation.faults import cut_links
-from tests.simulation.lending import divide_into_cells, power_off_servers, read_owner_servers, run_lending_script
+from tests.simulation.faults import cut_links, list_hosts, restart_nodes
+from tests.simulation.health_checks import run_health_script
+from tests.simulation.lending import (
+    divide_into_cells,
+    power_off_servers,
+    read_owner_servers,
+    run_lending_script,
+)
 from tests.simulation.scenario import wait_until_capturing
 from tests.simulation.virtual_cluster import FRONTEND
 
@@ -97,3 +105,23 @@ def test_excluded_slot_without_room_does_not_block_the_move_before_a_rolling_res
         assert read_owner_servers(cluster)[included_slot] in ("r11", "r12")
 
     run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (2, 3)))
+
+
+def test_slot_that_needs_its_own_process_borrows_only_an_empty_one():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        names = [name for name in cluster.list_names(NodeKind.READOUT) if name.startswith("readout-r0")]
+        # Without the front-end, the cell's four slots cannot catch up between the crashes of its three processes.
+        for _ in cut_links(cluster, [FRONTEND.host], list_hosts(cluster)):
+            await asyncio.sleep(3)
+            for _ in range(EXCLUSIVE_CRASH_COUNT + 1):
+                restart_nodes(cluster, names)
+                await asyncio.sleep(1.5)
+        await asyncio.sleep(5)
+        servers = read_owner_servers(cluster)
+        assert servers.count(None) == 1
+        await operator.controller.call(MoveSlots([6], servers[5], "operator"))
+        await asyncio.sleep(3)
+        assert read_owner_servers(cluster)[servers.index(None)] == servers[6]
+
+    run_health_script(play_script, edit_spec=lambda spec: divide_slots(spec, (4, 3), (3, 3)))

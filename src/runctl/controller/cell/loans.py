@@ -184,8 +184,14 @@ class LoanReconciler:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=blocked_servers)
                 elif not process.is_available or load.slot in loads:
                     loads[load.slot] = capacity.build_load(load.slot, excluded_servers=(process.server,))
+        # Any other isolated slot joins ordinary ones if no process is empty.
+        for slot in filter(self._needs_own_process, list(loads)):
+            loads[slot] = planner.build_load(slot, loads[slot].excluded_servers)
         placement = _fill_processes(processes, list(loads.values()))
         return Forecast(processes, tuple(sorted(loads.keys() - placement.keys())))
+
+    def _needs_own_process(self, slot: SlotId) -> bool:
+        return self._leases.get_planner().build_load(slot).needs_own_process
 
     def _get_blocked_slots(self) -> set[SlotId]:
         """Return the slots for which other blocked servers, which probably share the owner's fault, have no room.
@@ -262,6 +268,7 @@ class LoanReconciler:
             blocked_servers=tuple(sorted({server for slot in blocked_slots for server in excluded_servers[slot]})),
             accepts_slow_disks=self._build_storage_request(self._list_writable_nodes(includes_slow_disks=True))
             is not None,
+            exclusive_slots=tuple(filter(self._needs_own_process, forecast.unplaced_slots)),
         )
 
     def _measure_use(self, process: Candidate | None) -> CapacityShare:
@@ -315,10 +322,18 @@ class LoanReconciler:
         spec = self._membership.cluster_spec
         blocked_servers = tuple(sorted({*borrower.blocked_servers, *self._leases.list_blocked_servers()}))
         excluded_servers = dict.fromkeys(borrower.blocked_slots, blocked_servers)
+        # A process with a share may have the borrower's slots, which this cell does not see.
+        shared_servers = [
+            spec.nodes_by_name[node].server.name for node in borrower.shares if node in spec.nodes_by_name
+        ]
+        for slot in borrower.exclusive_slots:
+            excluded_servers[slot] = (*excluded_servers.get(slot, ()), *shared_servers)
         return [
             SlotLoad(
                 slot,
                 spec.slots_by_id[slot].dump_bytes_per_s,
+                is_isolated=slot in borrower.exclusive_slots,
+                needs_own_process=slot in borrower.exclusive_slots,
                 excluded_servers=excluded_servers.get(slot, ()),
                 cabled_servers=spec.cabled_servers.get(slot),
             )
