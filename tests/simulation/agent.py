@@ -10,7 +10,7 @@ from runctl.agent.windows import WindowRelay
 from runctl.node.link import ControllerLink
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.membership import NodeExit, SyncRunState
-from runctl.protocol.processes import GetCachedSpec, PackedSpec
+from runctl.protocol.processes import GetCachedSpec, GetUnfinishedRollouts, PackedSpec, UnfinishedRollouts
 from runctl.transport.connection import Router
 
 
@@ -30,6 +30,7 @@ class SimulatedAgent:
         )
         router = RouterWithoutProcesses()
         router.add(SyncRunState, self._sync_run_state)
+        router.add(GetUnfinishedRollouts, lambda *_: UnfinishedRollouts())
         self._link = ControllerLink(context, router)
         self._synced_state = previous_agent._synced_state if previous_agent else None
         if self._synced_state:

@@ -12,12 +12,14 @@ from runctl.agent.launcher import AgentSettings
 from runctl.agent.startup import StartupError
 from runctl.model.formats import decode_versioned
 from runctl.model.identifiers import Address, NodeKind
+from runctl.model.processes import RolloutRecord
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.spec import ClusterSpec
 from runctl.node.files import write_file_atomically
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import compute_spec_digest, pack_spec, unpack_spec
 from runctl.protocol.membership import HighWaterMarks, SyncRunState
+from runctl.protocol.processes import UnfinishedRollouts
 from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError
 
@@ -41,6 +43,8 @@ class CacheRecord(msgspec.Struct, frozen=True, kw_only=True):
     working_address: Address | None = None
     marks: HighWaterMarks = HighWaterMarks()
     run_state_cache: RunStateCache = msgspec.field(default=RunStateCache(), name="run_memory")
+    rollouts_version: int = 0
+    rollouts: dict[str, RolloutRecord] = {}
 
 
 class AgentCache:
@@ -70,6 +74,7 @@ class AgentCache:
         if stored:
             self.set_marks(stored.marks)
             self.set_run_state_cache(stored.run_state_cache)
+            self.set_rollouts(UnfinishedRollouts(stored.rollouts_version, stored.rollouts))
             if stored.generation and stored.bootstrap_addresses == self.record.bootstrap_addresses:
                 self.record = stored
                 self.spec = self.spec if self.has_bootstrap_spec else unpack_spec(stored.packed_spec)
@@ -95,6 +100,12 @@ class AgentCache:
 
     def set_run_state_cache(self, run_state_cache: RunStateCache) -> None:
         self._update_record(run_state_cache=run_state_cache)
+
+    def set_rollouts(self, rollouts: UnfinishedRollouts) -> None:
+        self._update_record(rollouts_version=rollouts.version, rollouts=rollouts.records)
+
+    def get_rollouts(self) -> UnfinishedRollouts:
+        return UnfinishedRollouts(self.record.rollouts_version, self.record.rollouts)
 
     async def run(self, write_delay_s: float) -> None:
         """`write_delay_s` keeps the syncs of all agents out of the transition that changed the marks."""

@@ -36,11 +36,12 @@ from runctl.node.link import SPEC_POLL_INTERVAL_S, ControllerLink
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.credentials import CheckCredentials
-from runctl.protocol.membership import NodeExit, ScheduleUpdate, SyncRunState
+from runctl.protocol.membership import HighWaterMarks, NodeExit, ScheduleUpdate, SyncRunState
 from runctl.protocol.processes import (
     FailuresRecorded,
     GetCachedSpec,
     GetSpec,
+    GetUnfinishedRollouts,
     OutputPage,
     PackedSpec,
     ProcessReport,
@@ -53,6 +54,7 @@ from runctl.protocol.processes import (
     RunRebootCommand,
     RunStateUpdate,
     SpecVersion,
+    UnfinishedRollouts,
 )
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
@@ -103,6 +105,8 @@ class Agent:
         router = Router()
         router.add(SpecVersion, self._accept_spec_version)
         router.add(ReplicaAssignment, self._accept_assignment)
+        router.add(UnfinishedRollouts, lambda _, rollouts: cache.set_rollouts(rollouts))
+        router.add(GetUnfinishedRollouts, lambda *_: cache.get_rollouts())
         router.add(RunStateUpdate, lambda _, update: self._supervisor.follow_run_states(update.states))
         router.add(FailuresRecorded, lambda _, recorded: self._failure_log.remove_failures(recorded.ids))
         router.add(SyncRunState, cache.sync_run_state)
@@ -246,6 +250,9 @@ class Agent:
 
     def _accept_assignment(self, _: Connection, assignment: ReplicaAssignment) -> None:
         self._replicas = [ProcessIdentity(replica.name, NodeKind.DECLARED, replica) for replica in assignment.replicas]
+        highest_epoch = max((replica.epoch for replica in assignment.replicas), default=0)
+        self._link.raise_marks(HighWaterMarks(replica_epoch=highest_epoch))
+        self._cache.set_marks(self._link.marks)
         self._declare_processes()
 
     def _restart_process(self, _: Connection, request: RestartProcess) -> None:

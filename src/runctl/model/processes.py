@@ -12,6 +12,8 @@ from runctl.model.identifiers import NodeKind, RunNumber
 from runctl.model.spec import ClusterSpec, ProcessSpec
 from runctl.model.ticks import Tick
 
+# Epochs count from the term times this number, so they rise across failovers and restores.
+EPOCHS_PER_TERM = 10**9
 # The agent is first, because every other process is forked from the software that it has loaded.
 RESTART_ORDER = (
     NodeKind.AGENT,
@@ -54,6 +56,8 @@ class RolloutRecord(Struct, frozen=True):
     failure: RolloutFailure | None = None
     # Whether `good_version` has stored a checkpoint, so that its successor is expected to do so too.
     follows_slots: bool = False
+    # A recovery of the store has removed the replicas. They start with `good_version`, and the rollout begins again.
+    is_recovered: bool = False
 
 
 class Transition(StrEnum):

@@ -33,6 +33,8 @@ class HighWaterMarks(Struct, frozen=True):
     # The sum of the versions of a cell's slot records. Only that cell's controllers know it.
     slot_version: int = 0
     spec_generation: int = 0
+    # The highest epoch of any replica of a declared process. Only agents and run controllers know it.
+    replica_epoch: int = 0
 
 
 def merge_marks(marks: Iterable[HighWaterMarks]) -> HighWaterMarks:

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from runctl.model.control import ProcessTarget
 from runctl.model.identifiers import NodeKind
-from runctl.model.processes import DesiredRunState, ReplicaRecord
+from runctl.model.processes import DesiredRunState, ReplicaRecord, RolloutRecord
 from runctl.protocol.base import Done, Message, Request
 
 
@@ -99,6 +99,19 @@ class ReplicaAssignment(Message):
 
     is_confidential: ClassVar[bool] = True
     replicas: list[ReplicaRecord]
+
+
+class UnfinishedRollouts(Message):
+    """By process name, the records whose good version is not the declared one. Agents keep them for a recovery."""
+
+    is_confidential: ClassVar[bool] = True
+    # It rises with each change, also across terms.
+    version: int = 0
+    records: dict[str, RolloutRecord] = {}
+
+
+class GetUnfinishedRollouts(Request[UnfinishedRollouts]):
+    pass
 
 
 class RunStateUpdate(Message):

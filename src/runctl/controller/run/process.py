@@ -7,12 +7,14 @@ from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
 from runctl.controller.process import Controller
 from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.run.agent_specs import AgentSpecs
+from runctl.controller.run.processes.recovery import CheckpointCache
 from runctl.controller.run.term import RunTerm
 from runctl.controller.run.witness import RunWitness
 from runctl.controller.term import ActiveTerm
 from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import RUN_CONTROLLER_KEYS, SPEC
 from runctl.etcd.mirror import Mirror
+from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.etcd.store import Store
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
@@ -27,6 +29,7 @@ class RunController(Controller[RunWitness]):
         super().__init__(node, store, lambda mirror: RunWitness(mirror, state))
         # The checkpoints and the archive's losses, which no cell needs.
         self._own_mirror = Mirror(store, RUN_CONTROLLER_KEYS)
+        self._checkpoints = CheckpointCache(self._own_mirror.get_view(CHECKPOINTS))
         self._agent_specs = AgentSpecs(self._membership, self._accept_agent_spec)
         self.add(GetCachedSpec, self._agent_specs.get_cached_spec)
         self.add(NodeExit, self._record_exit)
@@ -42,6 +45,7 @@ class RunController(Controller[RunWitness]):
             self.rollback_detector,
             self._own_mirror,
             self._agent_specs,
+            self._checkpoints,
         )
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
@@ -49,6 +53,10 @@ class RunController(Controller[RunWitness]):
             return
         if not self._agent_specs.accept_unknown_agent(connection, registration):
             super()._register_member(connection, registration)
+
+    def _apply_spec(self, key: str, old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
+        super()._apply_spec(key, old, spec)
+        self._checkpoints.retain_processes({process.name for process in self._membership.cluster_spec.processes})
 
     def _accept_agent_spec(self, spec: ClusterSpec) -> None:
         """The reconcilers of a term follow only the store's spec. If that is older, the mark ends the term."""

@@ -16,12 +16,13 @@ from msgspec.structs import replace
 
 from runctl.controller.batching import merge_transactions
 from runctl.controller.run.agent_specs import AgentSpecs
+from runctl.controller.run.processes.recovery import ProcessRecovery
 from runctl.controller.run.witness import RunWitness
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import CELL_RECOVERIES, DIRECTIVES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
-from runctl.etcd.process_tables import REPLICAS, RESTART
+from runctl.etcd.process_tables import RESTART
 from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
 from runctl.etcd.store import LIST_TIMEOUT_S, STORE_RETRY_INTERVAL_S, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import build_archive_rebuild
@@ -60,6 +61,7 @@ class RunStateRecovery:
     _detector: RunWitness
     _peers: PeerPool
     _specs: AgentSpecs
+    _processes: ProcessRecovery
 
     def __post_init__(self) -> None:
         self._requests = self._store.mirror.get_view(RECOVERY)
@@ -125,6 +127,8 @@ class RunStateRecovery:
         if self._awaited_servers - self._skipped_servers:
             return False
         await self._collect_run_state_caches()
+        if not await self._processes.restore_checkpoints():
+            return False
         return self._detector.state.marks.spec_generation <= max(generation, self._specs.get_newest_spec().generation)
 
     async def _collect_run_state_caches(self) -> None:
@@ -132,11 +136,11 @@ class RunStateRecovery:
         agents = sorted(
             self._membership.list_members(NodeKind.AGENT),
             key=lambda agent: (agent.is_reachable, agent.marks.schedule_version),
-        )
+        )[-MAX_CACHE_SOURCE_COUNT:]
         spec = self._specs.get_newest_spec()
         readouts = select_spread_nodes(spec.list_nodes(NodeKind.READOUT), "", MAX_CACHE_SOURCE_COUNT)
         calls: list[Callable[[GetRunStateCache, float], Awaitable[RunStateCacheReport]]] = [
-            *(partial(self._membership.call_member, agent.node.name) for agent in agents[-MAX_CACHE_SOURCE_COUNT:]),
+            *(partial(self._membership.call_member, agent.node.name) for agent in agents),
             *(partial(self._peers.call, node.address) for node in readouts),
         ]
         caches = []
@@ -145,7 +149,7 @@ class RunStateRecovery:
             with contextlib.suppress(TransportError):
                 caches.append((await call(GetRunStateCache(), QUERY_TIMEOUT_S)).cache)
 
-        await asyncio.gather(*map(fetch_cache, calls))
+        await asyncio.gather(*map(fetch_cache, calls), self._processes.fetch_rollouts(agents, QUERY_TIMEOUT_S))
         self._detector.add_run_state_caches(caches)
 
     async def _restore_control(self, evidence: str) -> bool:
@@ -181,9 +185,13 @@ class RunStateRecovery:
             rebuild = mirror.get_view(ARCHIVE_REBUILD).get() or build_archive_rebuild(trimmed_ticks)
             puts[ARCHIVE_REBUILD.prefix] = ARCHIVE_REBUILD.encode(rebuild)
         puts |= self._store.build_event_put("store_older", f"etcd is older than the cluster: {evidence}")
-        # Declared processes are placed again, with epochs that derive from this term.
-        deletes = [RECOVERY.prefix, RESTART.prefix, *self._store.mirror.get_view(REPLICAS).values]
-        transaction = merge_transactions([change.build_transaction(*revisions), Transaction({}, puts, deletes)])
+        transaction = merge_transactions(
+            [
+                change.build_transaction(*revisions),
+                Transaction({}, puts, [RECOVERY.prefix, RESTART.prefix]),
+                self._processes.build_transaction(self._detector.state.marks.replica_epoch),
+            ]
+        )
         outcome = (await self._store.commit(transaction)).outcome
         logger.info("the commit that restores the control record has outcome=%s", outcome.name)
         return outcome is Outcome.APPLIED

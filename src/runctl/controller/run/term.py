@@ -26,6 +26,7 @@ from runctl.controller.run.processes.absence_observer import AbsenceObserver
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.failures import FailureRecorder
 from runctl.controller.run.processes.followers import FollowerMonitor
+from runctl.controller.run.processes.recovery import CheckpointCache, ProcessRecovery
 from runctl.controller.run.processes.replicas import ReplicaReconciler
 from runctl.controller.run.processes.rollout_records import RolloutRecorder
 from runctl.controller.run.processes.service import ProcessService
@@ -75,6 +76,7 @@ class RunTerm(ActiveTerm):
         witness: RunWitness,
         own_mirror: Mirror,
         agent_specs: AgentSpecs,
+        checkpoints: CheckpointCache,
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
         self._network = node.network
@@ -87,7 +89,8 @@ class RunTerm(ActiveTerm):
         self._transitions = TransitionReports()
         self._schedule_lag = ScheduleLagMonitor(store)
         self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))
-        self._recovery = RunStateRecovery(store, membership, witness, self._peers, agent_specs)
+        process_recovery = ProcessRecovery(store, membership, checkpoints)
+        self._recovery = RunStateRecovery(store, membership, witness, self._peers, agent_specs, process_recovery)
         self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = [
             lambda: list_disks(membership, store.directives)
@@ -215,6 +218,7 @@ class RunTerm(ActiveTerm):
         self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
         self._drain_blocker_sources.append(replicas.list_drain_blockers)
         self.publisher.senders += [agents.send_spec_version, replicas.send_desired_state, transitions.forget_agent]
+        self.publisher.senders.append(rollouts.send_unfinished_rollouts)
         rejected_keys = RejectedKeyMonitor(membership, agents, cells, self._clock, self._network)
         self._condition_sources.append(rejected_keys.list_conditions)
         recorders = self._create_periodic_recorders(agents)

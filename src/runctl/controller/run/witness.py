@@ -8,8 +8,10 @@ from msgspec.structs import replace
 from runctl.controller.rollback_detector import ObservedState, RollbackDetector
 from runctl.etcd.keys import Table
 from runctl.etcd.mirror import Mirror
+from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS
 from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
+from runctl.model.processes import ReplicaRecord
 from runctl.model.run_state_cache import MAX_RECORD_COUNT, RecordT, RunStateCache, merge_records
 from runctl.node.signals import Signal
 from runctl.protocol.membership import HighWaterMarks
@@ -24,6 +26,22 @@ class RunWitness(RollbackDetector):
         # A file of version 0.2.0 also has what is now remembered by the controllers of the cells.
         super().__init__(mirror, replace(state, marks=replace(state.marks, slot_version=0), losses={}))
         self._control_changed = Signal()
+
+    def add_listeners(self) -> None:
+        super().add_listeners()
+        self._mirror.get_view(REPLICAS).listeners.append(self._observe_replica)
+
+    def _observe_replica(self, _key: str, _old: ReplicaRecord | None, replica: ReplicaRecord | None) -> None:
+        self.add_marks([HighWaterMarks(replica_epoch=replica.epoch if replica else 0)])
+
+    def _compare_marks(self, marks: HighWaterMarks, control: ControlRecord) -> str | None:
+        if regression := super()._compare_marks(marks, control):
+            return regression
+        epochs = (replica.epoch for replica in self._mirror.get_view(REPLICAS).values.values())
+        stored = max([self._mirror.get_view(REPLICA_EPOCH).get() or 0, *epochs])
+        if marks.replica_epoch > stored:
+            return f"it has replica epoch {stored}, but the cluster has seen {marks.replica_epoch}"
+        return None
 
     def has_missed_transitions(self, peer_marks: Iterable[HighWaterMarks]) -> bool:
         version = self.state.control.schedule_version

@@ -26,17 +26,15 @@ from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
 from runctl.controller.watchdog import Watchdog
 from runctl.etcd.keys import DIRECTIVES, SPEC
-from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
-from runctl.model.processes import ReplicaRecord, format_replica_name
+from runctl.model.processes import EPOCHS_PER_TERM, ReplicaRecord, format_replica_name
 from runctl.model.timing import BOOT_SETTLE_S
 from runctl.node.signals import Signal
 from runctl.protocol.processes import ProcessState, ProcessStatus, ReplicaAssignment
 
-# Epochs count from the term times this number, so they rise across failovers and restores without being stored.
-EPOCHS_PER_TERM = 10**9
 SCAN_INTERVAL_S = 0.25
 # A replica that was replaced must work for this long before another one is moved or replaced.
 MIN_UPTIME_S = 1.0
@@ -216,6 +214,9 @@ class ReplicaReconciler:
                 del self._unproven[name]
 
     async def _commit_plan(self, plan: ProcessPlan) -> None:
+        if plan.removals and not await self._store_highest_epoch():
+            self._changed.notify()
+            return
         changes: list[tuple[str, str, ReplicaRecord | None]] = [(name, "", None) for name in plan.removals]
         for process, index, server, cause in plan.placements:
             is_displaced = format_replica_name(process.name, index) in plan.displaced_replicas
@@ -224,6 +225,13 @@ class ReplicaReconciler:
             )
             changes.append((placed.name, cause, placed))
         await asyncio.gather(*(self._submit_change(*change) for change in changes))
+
+    async def _store_highest_epoch(self) -> bool:
+        """A store whose highest epoch fell with a removal would look older than the cluster."""
+        view, key = self._store.mirror.get_view(REPLICA_EPOCH), REPLICA_EPOCH.prefix
+        epoch = max([view.get() or 0, *(replica.epoch for replica in self._agents.replicas.values())])
+        transaction = Transaction({key: view.get_revision()}, {key: REPLICA_EPOCH.encode(epoch)})
+        return await self._store.batches.submit(transaction) is Outcome.APPLIED
 
     def _build_event_puts(self, changes: list[tuple[str, str]]) -> dict[str, bytes]:
         """Each of `changes` is a cause, which is empty for a removal, and the description of a replica."""

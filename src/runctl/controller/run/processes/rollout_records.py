@@ -1,20 +1,22 @@
 """Keeps each declared process's `RolloutRecord` in etcd up to date with what its replicas do."""
 
 import asyncio
+import itertools
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.placement import build_template
 from runctl.controller.run.processes.rollouts import FollowerProgress, ReplicaObservation, RolloutTracker
-from runctl.controller.servers.membership import Membership
+from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import Condition, Health
-from runctl.model.processes import ReplicaRecord, RolloutFailure, RolloutRecord, list_replica_names
+from runctl.model.identifiers import NodeKind
+from runctl.model.processes import EPOCHS_PER_TERM, ReplicaRecord, RolloutFailure, RolloutRecord, list_replica_names
 from runctl.model.spec import ProcessSpec
-from runctl.protocol.processes import ProcessStatus
+from runctl.protocol.processes import ProcessStatus, UnfinishedRollouts
 
 
 @dataclass
@@ -38,6 +40,9 @@ class RolloutRecorder:
     def __post_init__(self) -> None:
         self._view = self._store.mirror.get_view(ROLLOUTS)
         self._tracker = RolloutTracker()
+        self._versions = itertools.count(self._store.term * EPOCHS_PER_TERM + 1)
+        # None until this term has assessed the rollouts.
+        self._unfinished: UnfinishedRollouts | None = None
         self._agents.report_listeners.append(self._observe_statuses)
         self._store.mirror.get_view(REPLICAS).listeners.append(self._forget_replica)
 
@@ -45,6 +50,7 @@ class RolloutRecorder:
         """Return None if a record was not stored. Replacing a replica could then lose the only good version."""
         spec, assessment = self._membership.spec, RolloutAssessment()
         changes: dict[str, RolloutRecord | None] = {ROLLOUTS.split_key(key)[0]: None for key in self._view.values}
+        unfinished = {}
         for process in spec.processes:
             names = (name for name in list_replica_names(process) if name in self._agents.replicas)
             record, unproven = self._tracker.decide_rollout(
@@ -58,15 +64,27 @@ class RolloutRecorder:
                 del changes[process.name]
             if record.good_version:
                 assessment.good_versions[process.name] = record.good_version
+                if record.good_version != build_template(process):
+                    unfinished[process.name] = record
             if unproven:
                 assessment.unproven_replicas |= unproven
                 assessment.unproven_processes.add(process.name)
-            if record.failure and record.good_version:
+            if (record.failure or record.is_recovered) and record.good_version:
                 assessment.fallback_versions[process.name] = record.good_version
             elif process.replicas and record.good_version != build_template(process):
                 assessment.is_undecided = True
         are_stored = all(await asyncio.gather(*(self._commit_record(*change) for change in changes.items())))
-        return assessment if are_stored and self._membership.spec is spec else None
+        if not are_stored or self._membership.spec is not spec:
+            return None
+        if self._unfinished is None or self._unfinished.records != unfinished:
+            self._unfinished = UnfinishedRollouts(next(self._versions), unfinished)
+            for server in spec.servers_by_name:
+                self._agents.send_message(server, self._unfinished)
+        return assessment
+
+    def send_unfinished_rollouts(self, member: Member) -> None:
+        if member.node.kind is NodeKind.AGENT and self._unfinished:
+            self._agents.send_message(member.node.server.name, self._unfinished)
 
     def observe_oversized_replicas(self, replicas_by_process: Mapping[str, str]) -> None:
         self._tracker.observe_oversized_replicas(replicas_by_process, self._membership.clock.time)
@@ -107,7 +125,7 @@ class RolloutRecorder:
         key = ROLLOUTS.build_key(name)
         compares = {key: self._view.get_revision(name)}
         puts = {key: ROLLOUTS.encode(record)} if record else {}
-        if record and record.failure:
+        if record and record.failure and record.failure != (self._view.get(name) or RolloutRecord()).failure:
             puts |= self._store.build_event_put("rollout_halted", _describe_failure(record.failure))
         return await self._store.batches.submit(Transaction(compares, puts, [] if record else [key])) is Outcome.APPLIED
 

@@ -126,6 +126,8 @@ class RolloutTracker:
         if record.failure and record.failure.version != version:
             record = replace(record, failure=None)
             self._oversized.pop(process.name, None)
+        if replicas:
+            record = replace(record, is_recovered=False)
         if record.good_version is None:
             # A version that is replaced within `min_ready_s` of its first start is still better than a failed one.
             versions = (replica.record.process for replica in replicas if replica.is_ready)

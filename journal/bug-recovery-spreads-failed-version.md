@@ -1,0 +1,15 @@
+# A recovery of etcd started the version whose rollout had halted
+
+**Found by:** an independent model tester of the clients.
+
+**Symptom:** After etcd was wiped, both working replicas of a required trigger were replaced by the declared, broken version. A burst started no dump. By reading, every follower also lost its checkpoint.
+
+**Cause:** The recovery restored the configuration, but only etcd had the good version and the checkpoints.
+
+**Fix:** The run controller gives every agent the records of the unfinished rollouts, and the agents keep them on disk. A recovery writes back the newest, and the replicas start with the good version. Run controllers keep the last checkpoints in memory, and write back those that the store lacks.
+
+If the controllers restart while etcd has lost the checkpoints, followers begin as on a first start. That stays open. Checkpoints change every second and hold up to 200 kB, so they are not copied to the agents, and the controllers' disks are usually lost together with etcd's. Letting a running follower hand in its own checkpoint has not been tried: its token cannot be checked against a store without its record.
+
+**Test:** The last two tests of `tests/cluster/store/test_process_recovery.py`. One case is an expected failure.
+
+**Cost:** One message to each agent per term and per change of a rollout. An unfinished rollout begins again. `config rollback` still needs the older file, which only a backup has.

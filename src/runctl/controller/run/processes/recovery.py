@@ -1,0 +1,76 @@
+"""Restores what an older store has forgotten of the declared processes: unfinished rollouts, and checkpoints."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from runctl.controller.servers.membership import Member, Membership
+from runctl.controller.term_store import TermStore
+from runctl.etcd.mirror import TableView
+from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS, ROLLOUTS
+from runctl.etcd.replica_tables import CHECKPOINTS
+from runctl.etcd.store import ABSENT_REVISION, Outcome, Transaction
+from runctl.model.followers import Checkpoint
+from runctl.protocol.processes import GetUnfinishedRollouts, UnfinishedRollouts
+from runctl.transport.errors import TransportError
+
+
+class CheckpointCache:
+    """The last checkpoints that this controller has seen, also after the store has lost them."""
+
+    def __init__(self, view: TableView[Checkpoint]) -> None:
+        self._view = view
+        self._checkpoints: dict[str, Checkpoint] = {}
+        view.listeners.append(self._record_checkpoint)
+
+    def _record_checkpoint(self, key: str, _old: Checkpoint | None, new: Checkpoint | None) -> None:
+        if new:
+            self._checkpoints[key] = new
+
+    def retain_processes(self, names: set[str]) -> None:
+        """A process that is removed and declared again starts without its checkpoints."""
+        self._checkpoints = {key: item for key, item in self._checkpoints.items() if _get_process_name(key) in names}
+
+    def list_lost_checkpoints(self) -> dict[str, Checkpoint]:
+        """An older checkpoint is not lost: its state matches its position, so it only makes the follower read again."""
+        return {key: item for key, item in self._checkpoints.items() if key not in self._view.values}
+
+
+def _get_process_name(key: str) -> str:
+    return CHECKPOINTS.split_key(key)[0]
+
+
+@dataclass(eq=False)
+class ProcessRecovery:
+    _store: TermStore
+    _membership: Membership
+    _checkpoints: CheckpointCache
+
+    def __post_init__(self) -> None:
+        self._rollouts = UnfinishedRollouts()
+
+    async def fetch_rollouts(self, agents: Iterable[Member], timeout_s: float) -> None:
+        async def ask_agent(agent: Member) -> None:
+            with contextlib.suppress(TransportError):
+                reply = await self._membership.call_member(agent.node.name, GetUnfinishedRollouts(), timeout_s)
+                self._rollouts = max(self._rollouts, reply, key=lambda rollouts: rollouts.version)
+
+        await asyncio.gather(*map(ask_agent, agents))
+
+    async def restore_checkpoints(self) -> bool:
+        """Return whether the store has them all. Together they can exceed the limit of one transaction."""
+        commits = (
+            self._store.commit(Transaction({key: ABSENT_REVISION}, {key: CHECKPOINTS.encode(checkpoint)}))
+            for key, checkpoint in self._checkpoints.list_lost_checkpoints().items()
+        )
+        return all(result.outcome is Outcome.APPLIED for result in await asyncio.gather(*commits))
+
+    def build_transaction(self, seen_epoch: int) -> Transaction:
+        """Every replica is placed again, with an epoch that derives from this term."""
+        puts = {REPLICA_EPOCH.prefix: REPLICA_EPOCH.encode(seen_epoch)}
+        for name, record in self._rollouts.records.items():
+            puts[ROLLOUTS.build_key(name)] = ROLLOUTS.encode(replace(record, is_recovered=True))
+        return Transaction({}, puts, list(self._store.mirror.get_view(REPLICAS).values))
