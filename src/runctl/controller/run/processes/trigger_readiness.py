@@ -7,7 +7,7 @@ from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.followers import FollowerMonitor, select_checkpoints
 from runctl.controller.servers.membership import Membership
 from runctl.controller.term_store import TermStore
-from runctl.model.control import PartitionState
+from runctl.model.control import RunState
 from runctl.model.followers import Checkpoint, derive_lag_limit_s
 from runctl.model.identifiers import NodeKind
 from runctl.model.live_time import Finding, LiveState, ReadinessSummary
@@ -16,6 +16,7 @@ from runctl.model.processes import format_replica_name, list_replica_names
 from runctl.model.spec import ProcessSpec
 from runctl.model.ticks import Tick, to_ticks
 from runctl.protocol.processes import ProcessState, ProcessStatus
+from runctl.runs.coverage import get_group_slots, list_group_streams
 
 # The roles that can both read data and send alerts.
 TRIGGER_ROLES = ("operator", "expert")
@@ -82,11 +83,20 @@ class TriggerReadiness:
                 yield Finding(LiveState.FOLLOWER_ABSENT, name)
 
     def _receives_data(self, process: ProcessSpec, checkpoints: dict[int, Checkpoint]) -> bool:
-        if any(checkpoint.is_live for index, checkpoint in checkpoints.items() if index < process.replicas):
-            return True
         return any(
-            partition.state is PartitionState.RUNNING and process.partition in (None, name)
-            for name, partition in self._store.control.partitions.items()
+            checkpoint.is_live or self._is_saving(checkpoint)
+            for index, checkpoint in checkpoints.items()
+            if index < process.replicas
+        )
+
+    def _is_saving(self, checkpoint: Checkpoint) -> bool:
+        """Return whether a run saves the stream of `checkpoint` on any of its slots. A sole stream serves as both."""
+        return any(
+            (len(group.streams) == 1 or checkpoint.stream in list_group_streams(run, group))
+            and not get_group_slots(group).isdisjoint(checkpoint.unread)
+            for run in self._store.control.runs.values()
+            if run.state is RunState.RUNNING
+            for group in run.slot_groups
         )
 
     def _list_api_findings(self) -> Iterator[Finding]:
