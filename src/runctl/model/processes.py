@@ -46,6 +46,8 @@ class RolloutFailure(Struct, frozen=True):
     version: ProcessSpec
     replica: str
     cause: str
+    # `compute_trial_digest` of the declaration. It is empty in a record of release 0.3.0 or earlier.
+    trial_digest: str = ""
 
 
 class RolloutRecord(Struct, frozen=True):
@@ -140,6 +142,11 @@ def find_process_modules(spec: ClusterSpec, versions: Iterable[ProcessSpec]) -> 
 
 def compute_version_digest(version: ProcessSpec) -> str:
     return hashlib.sha256(json.encode(version, order="deterministic")).hexdigest()[:16]
+
+
+def compute_trial_digest(process: ProcessSpec) -> str:
+    """These settings are no part of a version, but can make it fail. Once they change, it is tried again."""
+    return hashlib.sha256(json.encode([process.ready_timeout_s, process.placement])).hexdigest()[:16]
 
 
 def apply_version(process: ProcessSpec, version: ProcessSpec) -> ProcessSpec:

@@ -1,11 +1,12 @@
 """The verdict on a process's new version, one second at a time."""
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.run.processes.rollouts import FollowerProgress, ReplicaObservation, RolloutTracker
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import ReplicaRecord, RolloutRecord
-from runctl.model.spec import ProcessSpec
+from runctl.model.spec import PlacementSpec, ProcessSpec
 from runctl.protocol.processes import ProcessState, ProcessStatus
 
 OLD = ProcessSpec(name="trigger", command=("old",))
@@ -38,6 +39,17 @@ def test_a_failure_stays_across_terms_until_another_version_is_declared():
     rollout.tracker = RolloutTracker()
     assert (rollout.run(100).failure.cause, rollout.record.good_version) == ("exited", OLD)
     assert rollout.run(1, declared=replace(OLD, command=("fixed",))) == RolloutRecord(OLD)
+
+
+@pytest.mark.parametrize(
+    ("correction", "is_retried"),
+    [({"ready_timeout_s": 900}, True), ({"placement": PlacementSpec(site="surface")}, True), ({"replicas": 3}, False)],
+)
+def test_a_failed_version_is_tried_again_with_another_timeout_or_placement(correction, is_retried):
+    rollout = Rollout()
+    assert rollout.run(302, ProcessState.STARTING).failure
+    rollout.tracker = RolloutTracker()
+    assert (rollout.run(11, declared=replace(NEW, **correction)) == RolloutRecord(NEW)) == is_retried
 
 
 def test_a_first_version_has_no_fallback_and_may_recover():

@@ -13,7 +13,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from runctl.controller.run.processes.placement import build_template
-from runctl.model.processes import ReplicaRecord, RolloutFailure, RolloutRecord, compute_version_digest
+from runctl.model.processes import (
+    ReplicaRecord,
+    RolloutFailure,
+    RolloutRecord,
+    compute_trial_digest,
+    compute_version_digest,
+)
 from runctl.model.spec import ProcessSpec
 from runctl.protocol.processes import ProcessState, ProcessStatus
 
@@ -123,7 +129,8 @@ class RolloutTracker:
         version = build_template(process)
         for replica in replicas:
             self.observe_replica(replica, now)
-        if record.failure and record.failure.version != version:
+        failure, trial_digest = record.failure, compute_trial_digest(process)
+        if failure and (failure.version != version or failure.trial_digest not in (trial_digest, "")):
             record = replace(record, failure=None)
             self._oversized.pop(process.name, None)
         if replicas:
@@ -142,7 +149,7 @@ class RolloutTracker:
         if record.good_version and not record.failure:
             failures = (self._find_failure(process, replica, now) for replica in updated)
             failure = next(filter(None, failures), None) or self._find_placement_failure(process, now)
-            record = replace(record, failure=failure)
+            record = replace(record, failure=failure and replace(failure, trial_digest=trial_digest))
         is_complete = bool(updated) and len(updated) == len(replicas) and not unproven and not record.failure
         if is_complete and (record.good_version is None or any(map(self._has_processed_data, updated))):
             record = _mark_follower(RolloutRecord(good_version=version), replicas)
