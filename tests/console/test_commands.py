@@ -181,6 +181,14 @@ def test_draft_survives_escape_and_a_reload(api, page):
     expect(page.get_by_role("textbox", name="Note")).to_have_value("")
 
 
+def test_command_that_failed_after_a_change_is_not_shown_as_refused(page):
+    body = {"error": "failed", "message": "the command began to configure partition main"}
+    page.route("**/runs/start*", lambda route: route.fulfill(status=502, json=body))
+    click_button(page, "Start run")
+    error = submit_dialog(page, "Start run").get_by_role("alert")
+    expect(error).to_contain_text(f"Failed, and may have changed something: {body['message']}")
+
+
 def test_errors_use_the_words_of_the_form(api, page):
     error = page.get_by_role("dialog").get_by_role("alert")
     click_button(page, "Start run")

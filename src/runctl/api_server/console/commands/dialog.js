@@ -6,7 +6,7 @@ import { html, useLayoutEffect, useRef, useState } from "../core/view.js";
 import { openCommand } from "./button.js";
 import { Field, readValues } from "./fields.js";
 import { RequestActions, RequestOutcome, dialogRequest } from "./pending.js";
-import { startRequest } from "./request.js";
+import { ERROR_PHASES, startRequest } from "./request.js";
 
 const closeDialog = () => (openCommand.value = null);
 
@@ -32,7 +32,7 @@ function Modal({ title, children }) {
 
 /** A request that is still pending moves to the list of pending commands. */
 function releaseRequest() {
-  if (dialogRequest.peek()?.state.peek().phase === "failed") dialogRequest.peek().dismiss();
+  if (ERROR_PHASES.includes(dialogRequest.peek()?.state.peek().phase)) dialogRequest.peek().dismiss();
   dialogRequest.value = null;
 }
 
@@ -48,7 +48,7 @@ function CommandForm({ initialCommand }) {
 
   useLayoutEffect(() => {
     if (phase === "done" || phase === "abandoned") closeDialog();
-    if (phase === "failed") command.rebuild?.().then(setCommand);
+    if (ERROR_PHASES.includes(phase)) command.rebuild?.().then(setCommand);
   }, [request, phase]);
   useLayoutEffect(() => releaseRequest, []);
 

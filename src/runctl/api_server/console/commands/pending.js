@@ -4,7 +4,7 @@ import { Button } from "../components/basic.js";
 import { html, signal } from "../core/view.js";
 import { rewordError } from "../core/wording.js";
 import { Remedy } from "./remedy.js";
-import { requests } from "./request.js";
+import { ERROR_PHASES, requests } from "./request.js";
 
 const PHASE_LABELS = {
   sending: "Sending…",
@@ -12,7 +12,8 @@ const PHASE_LABELS = {
   unknown: "The outcome is unknown, and Retry is safe",
   abandoning: "Abandoning…",
   abandoned: "Abandoned",
-  failed: "Nothing changed",
+  refused: "Nothing changed",
+  failed: "Failed, and may have changed something",
   done: "Done",
 };
 
@@ -23,7 +24,7 @@ export function RequestOutcome({ request }) {
   const { phase, messages } = request.state.value;
   const details = messages.map((message) => rewordError(message, request.command.fields)).join("; ");
   return html`
-    <div class=${["unknown", "failed"].includes(phase) ? "error" : ""}>
+    <div class=${["unknown", ...ERROR_PHASES].includes(phase) ? "error" : ""}>
       <${Remedy} text=${details ? `${PHASE_LABELS[phase]}: ${details}` : PHASE_LABELS[phase]} />
     </div>
   `;

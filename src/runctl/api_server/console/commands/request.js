@@ -8,11 +8,13 @@ import { effect, signal } from "../core/view.js";
 const SUCCESS_DISPLAY_MS = 6000;
 const WAIT_NOTICE_DELAY_MS = 3000;
 
+export const ERROR_PHASES = ["refused", "failed"];
+
 export const requests = signal([]);
 
 /**
- * `phase` is sending, waiting, unknown, abandoning, abandoned, failed or done. Every attempt has the same request ID,
- * so the command applies at most once.
+ * `phase` is sending, waiting, unknown, abandoning, abandoned, refused, failed or done. A failed command may have changed
+ * something. Every attempt has the same request ID, so the command applies at most once.
  */
 class CommandRequest {
   #abortController = null;
@@ -53,7 +55,8 @@ class CommandRequest {
       if (abortSignal.aborted) return;
       const isInconclusive = error.isTransient || error.kind === "unauthenticated";
       const isUnknown = isRetry ? isInconclusive : error.kind === "outcome_unknown";
-      this.#setPhase(isUnknown ? "unknown" : "failed", error.message);
+      const errorPhase = error.kind === "failed" ? "failed" : "refused";
+      this.#setPhase(isUnknown ? "unknown" : errorPhase, error.message);
     }
     refreshResources();
   }
