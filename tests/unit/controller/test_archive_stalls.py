@@ -9,6 +9,7 @@ from runctl.model.archive import FileState
 from runctl.protocol.archive import CopyState, CopyTask
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
+from tests.unit.controller.test_disproved_losses import cancel_losses
 
 
 @pytest.fixture(autouse=True)
@@ -101,8 +102,11 @@ async def test_intact_copy_of_a_withdrawn_file_stays_until_its_ticks_are_trimmed
     surface = Surface()
     await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.WITHDRAWN)})
     await surface.report_copies(FILE, CopyState.PUBLISHED, CopyState.DAMAGED)
+    await cancel_losses(surface)
+    await surface.reconciler.reconcile_copies()
     assert [bool(view.delete_names) for view in surface.views] == [False, True, False]
     surface.trim_file(FILE)
+    await cancel_losses(surface)
     await surface.reconciler.reconcile_copies()
     assert surface.views[0].delete_names == {FILE.name}
 

@@ -1,6 +1,6 @@
 """A file that returns with fragments of ticks that the loss index lists."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,13 +9,15 @@ from runctl.archive.history_server import HistoryServer
 from runctl.controller.run.archive.disproved_losses import LossCanceller
 from runctl.etcd.keys import LOSSES
 from runctl.etcd.store import Transaction
+from runctl.model.archive import FileState
 from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import Stream
+from runctl.protocol.archive import CopyState
 from runctl.protocol.archive_history import FileLosses, ReadFileLosses
 from runctl.transport.errors import RefusedError
 from tests.support.storage_node import run_in_loop
 from tests.unit.archive.test_transfers import NAME, serve_published_file
-from tests.unit.controller.test_archive_copies import build_file
+from tests.unit.controller.test_archive_copies import Surface, build_file
 from tests.unit.controller.test_archive_recovery import add_copies
 from tests.unit.controller.test_earlier_installation import create_surface, locate_tick
 
@@ -78,6 +80,24 @@ async def test_copy_that_fails_its_check_cancels_no_loss():
     surface = await create_surface_with_returned_file(is_old_file_intact=False)
     assert await cancel_losses(surface) == [(30, 150)]
     assert await surface.read_stored_files() == [NEW_FILE]
+
+
+@pytest.mark.parametrize("is_trimmed", [False, True])
+@pytest.mark.parametrize("loss", [LOSS, REAL_LOSS])
+@run_in_loop
+async def test_withdrawn_file_is_deleted_only_if_none_of_its_fragments_was_recorded_as_lost(loss, is_trimmed):
+    surface = Surface()
+    surface.membership.call_member = AsyncMock(return_value=FileLosses([LogGap(0, Stream.RAW, REAL_LOSS)]))
+    await surface.catalogue.commit_files({OLD_FILE.name: replace(OLD_FILE, state=FileState.WITHDRAWN)})
+    await surface.store.commit(Transaction({}, {LOSSES.build_key(0, Stream.RAW, loss.start_tick): LOSSES.encode(loss)}))
+    if is_trimmed:
+        surface.trim_file(OLD_FILE)
+    await surface.report_copies(OLD_FILE, CopyState.PUBLISHED)
+    assert not surface.views[0].delete_names
+    await cancel_losses(surface)
+    await surface.reconciler.reconcile_copies()
+    assert bool(surface.views[0].delete_names) == (is_trimmed and loss == REAL_LOSS)
+    assert (surface.catalogue.files[OLD_FILE.name].state is FileState.STORED) == (loss == LOSS)
 
 
 @run_in_loop

@@ -35,6 +35,7 @@ class Catalogue:
         self.untrimmed_files: dict[str, ArchiveFile] = {}
         # The stored files that have `restored_ranges`.
         self.restoring_names: set[str] = set()
+        self.withdrawn_names: set[str] = set()
         # The names whose entry or copies may need an action.
         self.unsettled_names: set[str] = set()
         self.loaded = asyncio.Event()
@@ -142,11 +143,14 @@ class Catalogue:
             del self._revisions[entry.key]
             self.untrimmed_files.pop(name, None)
             self.restoring_names.discard(name)
+            self.withdrawn_names.discard(name)
         if entry.value is not None:
             file = self._add_restored_copy(CATALOGUE.decode(entry.value))
             self.files[name] = self.untrimmed_files[name] = file
             self._revisions[entry.key] = entry.revision
             if file.restored_ranges and file.state is FileState.STORED:
                 self.restoring_names.add(name)
+            if file.state is FileState.WITHDRAWN:
+                self.withdrawn_names.add(name)
             insort(self._names_by_end_tick, (file.end_tick, name))
         self.unsettled_names.add(name)

@@ -65,6 +65,8 @@ class CopyReconciler:
         self._forgotten_names: set[str] = set()
         # The published files that stay on their disks, but out of the catalogue while others hold their ticks.
         self._replaced_names: set[str] = set()
+        # The withdrawn files whose ticks are trimmed, and none of whose fragments was recorded as lost before that.
+        self.redundant_names: set[str] = set()
         # The files that may share ticks with a catalogued one.
         self.overlapping_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
@@ -401,8 +403,8 @@ class CopyReconciler:
         is_released = file.state is FileState.RELEASED
         if is_released:
             self.releases.add_files([file])
-        # A trim proves that the ticks have been archived again. Until then, an intact copy may be their last one.
-        is_replaced = file.name not in self._catalogue.untrimmed_files
+        # Until its fragments have been archived again, an intact copy may be their last one.
+        is_replaced = file.name in self.redundant_names
         for view in holders:
             if is_released:
                 if file.name not in view.release_names and self._catalogue.list_overlapping_files(file):

@@ -5,6 +5,9 @@ the file's ticks as lost, and a new file gets those gap records. When the volume
 with these ticks as its `restored_ranges`, so readers prefer it. The losses leave the index once they are trimmed,
 because until then readers take them from the log.
 
+The same applies to a withdrawn file whose ticks are lost underground before they are archived again. So its copies are
+deleted only after it has been compared with the losses that the index had at its trim.
+
 Nothing of this is remembered except `restored_ranges`, so a new term, a recovery and a restore all repeat the check.
 """
 
@@ -40,6 +43,8 @@ from runctl.transport.errors import TransportError
 
 # The archiver reads a whole file within this time.
 _CHECK_TIMEOUT_S = 600.0
+# While a withdrawn file is untrimmed, its ticks can be recorded as lost at any time.
+_WITHDRAWN_CHECK_INTERVAL_S = 5.0
 
 
 class _IndexedLoss(NamedTuple):
@@ -68,6 +73,7 @@ class LossCanceller:
 
     def request_check(self) -> None:
         self._inputs = None
+        self._copies.redundant_names = set()
 
     async def run(self) -> None:
         while True:
@@ -82,7 +88,20 @@ class LossCanceller:
             self.request_check()
             return
         replaced = {file.name: file for file in self._copies.list_replaced_files()}
-        inputs = mirror.get_view(REGISTRY_VERSION).get(), self._copies.found_file_count, set(replaced)
+        withdrawn_names = self._list_withdrawn_names()
+        trimmed_names = withdrawn_names - self._catalogue.untrimmed_files.keys()
+        period = (
+            asyncio.get_running_loop().time() // _WITHDRAWN_CHECK_INTERVAL_S
+            if withdrawn_names != trimmed_names
+            else None
+        )
+        inputs = (
+            mirror.get_view(REGISTRY_VERSION).get(),
+            self._copies.found_file_count,
+            set(replaced),
+            trimmed_names,
+            period,
+        )
         if inputs != self._inputs:
             self._inputs = inputs
             try:
@@ -92,11 +111,20 @@ class LossCanceller:
                 raise
         for name in sorted(self._candidates):
             file = self._catalogue.files.get(name) or replaced.get(name)
-            if file is None or file.state is not FileState.STORED or await self._examine_file(file):
+            if file is None or file.state is FileState.RELEASED or await self._examine_file(file):
                 del self._candidates[name]
             if self._inputs is None:
                 return
             await asyncio.sleep(0)
+        if self._inputs == inputs:
+            self._copies.redundant_names = trimmed_names - self._candidates.keys()
+
+    def _list_withdrawn_names(self) -> set[str]:
+        return {
+            name
+            for name in self._catalogue.withdrawn_names
+            if any(name in view.copies for view in self._pool.views.values())
+        }
 
     async def _find_candidates(self, replaced: Iterable[ArchiveFile]) -> None:
         losses: defaultdict[LogId, list[_IndexedLoss]] = defaultdict(list)
@@ -122,7 +150,7 @@ class LossCanceller:
         """Return whether `file` needs no further examination."""
         disproved = await self._list_disproved_ranges(file, needs_check=False) if self._candidates[file.name] else []
         restored = collect_log_ranges([StreamRanges(file.stream, file.restored_ranges)])
-        if disproved and subtract_log_ranges(disproved, restored):
+        if disproved and (file.state is FileState.WITHDRAWN or subtract_log_ranges(disproved, restored)):
             # A damaged table of gap records must not cancel a real loss.
             disproved = await self._list_disproved_ranges(file, needs_check=True)
             if disproved and not await self._commit_restored_ranges(file, disproved):
@@ -161,7 +189,9 @@ class LossCanceller:
                 return False
             message = f"{file.name} has data that was recorded as lost, so that loss is cancelled"
             event_puts = self._store.build_event_put("loss_cancelled", message)
-            await self._catalogue.commit_files({file.name: replace(file, restored_ranges=ranges)}, event_puts)
+            await self._catalogue.commit_files(
+                {file.name: replace(file, state=FileState.STORED, restored_ranges=ranges)}, event_puts
+            )
         return True
 
     async def _remove_trimmed_losses(self, disproved: list[LogRange]) -> None:
