@@ -1,12 +1,13 @@
 """Standbys and spare storage nodes save through a failure while no controller can act."""
 
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import permutations
 
 import pytest
 
 from runctl.model.identifiers import NodeKind, Stream
+from runctl.readout.trace import SAVE_RECORD, TRACE_SUFFIX
 from runctl.sim.faults import list_process_targets, select_servers
 from tests.support.progress import LONGER_THAN_RING_S, start_capturing, start_dumping, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots, wait_for_moves
@@ -23,6 +24,29 @@ def test_rack_lost_while_controllers_and_etcd_are_paused_for_25_s_of_a_dump_lose
     wait_for_capture(cluster, 25)
     wait_for_moves(cluster, initial_slots, orphans, cluster.restore(*control_plane))
     check_promises(cluster, initial_slots, movable_slots=orphans)
+
+
+def test_writers_that_restart_twice_after_a_rack_is_lost_without_a_control_plane_lose_nothing(start_cluster):
+    cluster = start_cluster("small", {"dump.duration_s": 15})
+    start_dumping(cluster)
+    control_plane = list_process_targets(cluster.spec, NodeKind.CONTROLLER, NodeKind.ETCD)
+    writers = [f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.READOUT) if node.server.rack != "r4"]
+    cluster.inject_fault("pause", *control_plane)
+    cluster.inject_fault("power-loss", "rack/r4")
+    for duration_s in (2, LONGER_THAN_RING_S):
+        wait_for_capture(cluster, stream=Stream.RAW)
+        cluster.inject_fault("kill", *writers)
+        wait_for_capture(cluster, duration_s)
+    cluster.restore(*control_plane, "rack/r4")
+    cluster.wait_until_healthy()
+    check_promises(cluster)
+    # Each incarnation of a writer has its own trace.
+    traces_by_epoch = defaultdict(set)
+    for path in cluster.layout.logs_directory.glob("*" + TRACE_SUFFIX):
+        data = path.read_bytes()
+        for _, slot, _, epoch, *_ in SAVE_RECORD.iter_unpack(data[: len(data) - len(data) % SAVE_RECORD.size]):
+            traces_by_epoch[slot, epoch].add(path.name)
+    assert max(map(len, traces_by_epoch.values())) == 1
 
 
 @pytest.mark.parametrize("interval_s", [0, 3])

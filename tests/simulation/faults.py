@@ -148,6 +148,23 @@ def slow_down_cpu(cluster):
     return control_faults.throttle_nodes(cluster, [choose_node(cluster)], cluster.random.choice([0.002, 0.01, 0.03]))
 
 
+def restart_writers_without_control_plane(cluster):
+    """Both writers of a slot restart up to four times, each perhaps with an older cache or with none."""
+    random, names = cluster.random, list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+
+    def restart_writer(name):
+        versions = cluster.cache_files[name].versions
+        del versions[random.choice([len(versions), len(versions), random.randint(0, len(versions))]) :]
+        restart_nodes(cluster, [name])
+
+    for _ in random.choice([pause_control_plane, lose_store_quorum])(cluster):
+        delays_s = [0.0, *(random.uniform(0.4, 2.0) for _ in range(random.randint(0, 3)))]
+        timers = [cluster.loop.call_later(delay_s, restart_writer, name) for name in names for delay_s in delays_s]
+        yield
+        for timer in timers:
+            timer.cancel()
+
+
 def open_window_before_control_outage(cluster):
     return control_faults.open_window_before(cluster, pause_control_plane(cluster))
 
@@ -405,6 +422,7 @@ TOLERATED_FAULTS = [
 ALL_FAULTS = [
     *TOLERATED_FAULTS,
     fail_both_writers,
+    restart_writers_without_control_plane,
     lose_owner_and_replicas,
     isolate_owner_with_replicas,
     lose_all_power,
@@ -465,6 +483,17 @@ MIXTURES = {
         drain_server,
         delay_packets,
         kill_owner,
+    ],
+    "succession": [
+        restart_writers_without_control_plane,
+        restart_writers_without_control_plane,
+        fail_both_writers,
+        lose_owner_and_replicas,
+        isolate_owner_with_replicas,
+        roll_back_disk,
+        lose_store_quorum,
+        cut_one_link,
+        delay_packets,
     ],
     "fencing": [
         lose_owner_and_replicas,

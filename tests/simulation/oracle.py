@@ -52,6 +52,7 @@ class Oracle:
         # For each log, the ticks that some writer has counted as saved.
         self._saved_ranges = defaultdict(list)
         self._saved_ranges_by_epoch = defaultdict(dict)
+        self._writers_by_epoch = {}
         self._values = {}
         self._lost_nodes = set()
         self.archive = SimulatedArchive(cluster)
@@ -67,6 +68,7 @@ class Oracle:
         record_sync, apply_transaction = LogWriter.record_sync, cluster.store.apply_transaction
 
         def observe_sync(writer, batch, replica):
+            self._run_check(self._check_epoch_writer, writer.slot, batch.lease)
             if extent := record_sync(writer, batch, replica):
                 self._run_check(self._check_save, (writer.slot, writer.stream), extent)
             return extent
@@ -118,6 +120,10 @@ class Oracle:
                 is_synced = cluster.disks[replica.node].has_synced(build_payload(*log, tick))
                 assert is_synced or replica.node in cluster.damaged_nodes, f"F1: {replica.node} lacks {tick} of {log}"
 
+    def _check_epoch_writer(self, slot, lease):
+        writer = self._writers_by_epoch.setdefault((slot, lease.epoch), lease.writer)
+        assert writer == lease.writer or self.is_store_rolled_back, f"P2: {writer} has used the epoch of {lease}"
+
     def _check_save(self, log, extent):
         self._check_copies(log, extent)
         self.recorder.record_save(*log, extent.start_tick, extent.end_tick)
@@ -148,7 +154,7 @@ class Oracle:
     def _check_dropped_epoch(self, log, epoch):
         """A late acknowledgement is the only way for an epoch to save after it has left the record."""
         # A lease without a writer stands for all earlier epochs.
-        if all(lease.writer and lease.epoch != epoch for lease in self._values[SLOTS.build_key(log[0])].leases):
+        if all(lease.writer and epoch not in lease.epochs for lease in self._values[SLOTS.build_key(log[0])].leases):
             missing = subtract_ranges(self._saved_ranges_by_epoch[log][epoch], self._list_committed_data(log))
             assert not missing, f"P2: epoch={epoch} is not listed, but has saved the uncommitted {missing} of {log}"
 

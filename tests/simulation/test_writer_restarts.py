@@ -11,7 +11,6 @@ from runctl.protocol.queries import GetSlots
 from runctl.transport.errors import TransportError
 from tests.simulation import faults
 from tests.simulation.commands import Operator
-from tests.simulation.scenario import run_script
 from tests.simulation.shared_dump import record_dump
 from tests.simulation.test_sharing import SMALL
 
@@ -65,17 +64,3 @@ async def restart_writers_while_a_client_polls(world):
 
 def test_queries_do_not_delay_slots_without_an_owner():
     assert record_dump(LOAD, restart_writers_while_a_client_polls).metrics.lost_s == {}
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a slot whose two writers restart while the control plane is down loses data until that returns",
-)
-def test_writers_that_restart_without_a_control_plane_lose_nothing():
-    async def play_script(cluster, _operator):
-        for _ in faults.pause_control_plane(cluster):
-            faults.restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
-            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
-
-    run_script(play_script)

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import struct
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 from unittest.mock import patch
@@ -107,6 +107,24 @@ def build_payload(slot, stream, tick):
     return struct.pack("<IIQ", slot, stream.code, tick) + b"data"
 
 
+class MemoryCacheFile:
+    """A readout process's cache. `versions` has every content that was written, and the last is the present one."""
+
+    path = "the cache"
+
+    def __init__(self):
+        self.versions = []
+
+    def read_content(self):
+        if not self.versions:
+            raise FileNotFoundError(self.path)
+        return self.versions[-1]
+
+    async def write_content(self, content):
+        await asyncio.sleep(0.004)
+        self.versions.append(content)
+
+
 class VirtualCluster:
     def __init__(self, spec, random):
         self.spec, self.random = spec, random
@@ -115,6 +133,7 @@ class VirtualCluster:
         self.store = MemoryStore()
         self.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
         self.nodes, self.disks, self.disk_latencies_s, self.frontend_fault_periods = {}, {}, {}, {}
+        self.cache_files = defaultdict(MemoryCacheFile)
         self._add_hardware()
         # Each is called when `extend_cluster` has replaced `spec`.
         self.spec_listeners = []
@@ -290,7 +309,7 @@ class VirtualCluster:
         elif node.kind is NodeKind.STORAGE:
             daemon = StorageDaemon(context, self.disks[node.name])
         else:
-            daemon = Readout(context)
+            daemon = Readout(context, self.cache_files[node.name])
         self.daemons[node.name] = daemon
         await daemon.run()
 

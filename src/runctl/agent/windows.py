@@ -16,8 +16,7 @@ from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
 
 CALL_TIMEOUT_S = 0.5
-# The windows of alerts are sent repeatedly, so that a restarted readout process receives them too. It gets the
-# schedule from the controller that grants its leases.
+# The windows of alerts are sent repeatedly, so that a restarted readout process receives them too.
 RESEND_INTERVAL_S = 1.0
 RETRY_INTERVAL_S = 0.25
 
@@ -50,8 +49,9 @@ class WindowRelay:
         router.add(SetKeepalive, _set_keepalive)
 
     def notify(self) -> None:
-        """Send the windows now, because a readout process has started."""
-        self._send_requested.notify()
+        """Send the windows and the schedule now, because a readout process has started."""
+        self._relayed_version = 0
+        self._request_send()
 
     async def run(self) -> None:
         try:

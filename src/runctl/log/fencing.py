@@ -95,7 +95,8 @@ def omit_dropped_epochs(
     the tick is kept only if `answers` and `lost_nodes` show a whole copyset of which no node can prove its absence.
     Even then it is omitted if it is in `unrequested`, which has ticks that no lease can have been asked to save.
     """
-    inventory, listed_epochs = answer.inventories[stream], {lease.epoch for lease in record.leases}
+    inventory = answer.inventories[stream]
+    listed_epochs = {epoch for lease in record.leases for epoch in lease.epochs}
 
     def is_dropped(epoch: Epoch) -> bool:
         return epoch <= record.last_epoch and epoch not in listed_epochs

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from runctl.model.chunks import Chunk, clip_chunk
 from runctl.model.extents import Extent, StorageReplica, clip_extents, extend_extents
-from runctl.model.gaps import Gap, clip_gaps, list_gap_ranges, merge_observed_losses
+from runctl.model.gaps import Gap, clip_gaps, intersect_gaps, list_gap_ranges, merge_observed_losses, subtract_gaps
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import Lease
 from runctl.model.ticks import (
@@ -63,6 +63,8 @@ class LogWriter:
         # The saved ticks that the controller last reported as unavailable, and those that are still to be saved again.
         self._unavailable_ranges: list[TickRange] = []
         self.resave_ranges: list[TickRange] = []
+        # The ticks of which storage has a copy, and which an earlier incarnation of this writer may have saved.
+        self.stored_ranges: list[TickRange] = []
         self.queue: dict[Batch, None] = {}
         # The latest result of `list_unsaved_ranges`, which each flush needs several times, and what it derives from.
         self._unsaved_ranges: list[TickRange] = []
@@ -111,7 +113,12 @@ class LogWriter:
             self.add_losses(losses)
 
     def add_losses(self, losses: Iterable[Gap]) -> None:
-        self.losses = merge_observed_losses([*self.losses, *clip_gaps(losses, self.first_tick, MAX_TICK)])
+        """The ticks of `stored_ranges` are not known to be lost, so they are left to the controller's fence."""
+        losses = clip_gaps(losses, self.first_tick, MAX_TICK)
+        if stored := self.stored_ranges and intersect_gaps(losses, self.stored_ranges):
+            self.saved_ranges = merge_ranges([*self.saved_ranges, *list_gap_ranges(stored)])
+            losses = subtract_gaps(losses, stored)
+        self.losses = merge_observed_losses([*self.losses, *losses])
 
     def queue_chunks(self, chunks: list[Chunk], priority: Priority, claim_time: float = 0.0) -> None:
         """Queue the unsaved parts of the consecutive data `chunks`."""

@@ -14,6 +14,8 @@ from runctl.model.ticks import MIN_TICK, Tick, TickRange
 UNKNOWN_BOOT_ID = Incarnation(0)
 # A writer may hold an epoch that neither etcd nor any storage node remembers, so a recovery skips this many.
 SKIPPED_EPOCH_COUNT = 1000
+# A writer can restart this many times and resume a lease without a controller. The limit also ends a loop of crashes.
+SUCCESSOR_EPOCH_COUNT = 3
 
 # Half-open.
 EpochRange = tuple[Epoch, Epoch]
@@ -38,7 +40,7 @@ class WriterRole(StrEnum):
 
 
 class Lease(Struct, frozen=True, array_like=True, gc=False):
-    """One epoch. Only `role` ever changes."""
+    """One writer's epoch, and those of its successors. Only `role` ever changes."""
 
     epoch: Epoch
     role: WriterRole
@@ -47,6 +49,12 @@ class Lease(Struct, frozen=True, array_like=True, gc=False):
     # In order of preference. A copyset is any `replica_count` of them in distinct racks.
     nodeset: tuple[StorageReplica, ...]
     replica_count: int
+    # This many epochs after `epoch` are reserved for later incarnations of the process. It is 0 up to release 0.3.0.
+    successor_count: int = 0
+
+    @property
+    def epochs(self) -> range:
+        return range(self.epoch, self.epoch + 1 + self.successor_count)
 
 
 class LogState(Struct, frozen=True, array_like=True, gc=False):
@@ -98,8 +106,9 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
         return [lease for lease in self.leases if lease.role is not WriterRole.RETIRED]
 
     def list_retired_epochs(self) -> list[EpochRange]:
-        valid = [lease.epoch for lease in self.list_valid_leases()]
-        bounds = zip([0, *(epoch + 1 for epoch in valid)], [*valid, self.last_epoch + 1], strict=True)
+        valid = [lease.epochs for lease in self.list_valid_leases()]
+        first_epochs, end_epochs = [0, *(epochs.stop for epochs in valid)], [epochs.start for epochs in valid]
+        bounds = zip(first_epochs, [*end_epochs, self.last_epoch + 1], strict=True)
         return [(Epoch(first), Epoch(end)) for first, end in bounds if first < end]
 
 

@@ -16,7 +16,8 @@ from runctl.protocol.base import Message, Request
 
 class AssignedSlot(Struct):
     spec: SlotSpec
-    # The newest valid lease of each of the slot's writers, the receiver included.
+    # The newest valid lease of each of the slot's running processes, the receiver included. Its writer may be an
+    # earlier incarnation of that process.
     leases: list[Lease]
     # The logs' final ticks. Below them, the writer appends only `unavailable_ranges`, which are never gaps.
     first_ticks: dict[Stream, Tick]
@@ -26,10 +27,12 @@ class AssignedSlot(Struct):
     unavailable_ranges: dict[Stream, list[TickRange]] = {}
     # Reported losses that are not committed. The writer repeats them, so their reasons outlive this controller.
     losses: dict[Stream, list[Gap]] = {}
+    # Only in a resumed lease: the ticks of which storage has shown a copy. The others may be on nodes that are down.
+    stored_ranges: dict[Stream, list[TickRange]] = {}
 
 
 class Assignment(Message):
-    """Every slot for which one readout process has a valid lease."""
+    """Every slot for which one readout process, or an earlier incarnation of it, has a valid lease."""
 
     slots: list[AssignedSlot]
     # Of the writers and storage nodes that the leases name.

@@ -114,6 +114,37 @@ class Fence(Request[FenceReply]):
     is_declared_lost: bool = False
 
 
+class EpochClaim(Struct, array_like=True, gc=False):
+    slot: SlotId
+    epoch: Epoch
+    # The streams whose inventories the answer has, each with the tick before which it may omit ranges.
+    first_ticks: dict[Stream, Tick]
+
+
+class ClaimResult(StrEnum):
+    GRANTED = "granted"
+    # The node has granted the epoch to another incarnation.
+    TAKEN = "taken"
+    RETIRED = "retired"
+
+
+class ClaimAnswer(Struct, array_like=True):
+    result: ClaimResult
+    logs: dict[Stream, LogInventory]
+
+
+class ClaimReply(Message):
+    boot_id: Incarnation
+    answers: list[ClaimAnswer]
+
+
+class ClaimEpochs(Request[ClaimReply]):
+    """From a restarted writer, for epochs that its predecessor's leases reserve. A grant lasts for the node's boot."""
+
+    incarnation: Incarnation
+    claims: list[EpochClaim]
+
+
 class LogData(Message):
     # A prefix of the range: verified, consecutive and clipped to it. An empty one says nothing about other nodes.
     chunks: list[Chunk]

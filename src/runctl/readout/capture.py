@@ -147,6 +147,7 @@ class SlotCapture:
         for stream, writer in self.writers.items():
             writer.set_lease(lease, slot.first_ticks[stream], slot.saved_ranges[stream])
             writer.set_unavailable_ranges(slot.unavailable_ranges.get(stream, []))
+            writer.stored_ranges = slot.stored_ranges.get(stream, writer.stored_ranges)
             writer.add_peer_progress([], slot.losses.get(stream, []))
 
     def set_schedule(self, schedule: Schedule, ring_depth_ticks: int, grid_ticks: int) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -25,7 +25,7 @@ class CellMultiplexer:
         self._cells = cells
         self._peers = peers
         self._on_assignment = on_assignment
-        self._assignments: dict[CellId, Assignment] = {}
+        self.assignments: dict[CellId, Assignment] = {}
         # A slot is still reported for a moment after its assignment has ended, so entries are not removed.
         self._cells_by_slot: dict[SlotId, CellId] = {}
         # The latest report to each cell.
@@ -39,9 +39,21 @@ class CellMultiplexer:
 
     def set_assignment(self, connection: Connection, assignment: Assignment) -> None:
         if (cell := self._cells.find_cell(connection)) is not None:
-            self._assignments[cell] = assignment
+            self.add_assignments({cell: assignment})
+
+    def add_assignments(self, assignments: Mapping[CellId, Assignment]) -> None:
+        """Each replaces that of its cell. They go last, so that their addresses replace those of older ones."""
+        self.assignments = {cell: old for cell, old in self.assignments.items() if cell not in assignments}
+        for cell, assignment in assignments.items():
+            self.assignments[cell] = assignment
             self._cells_by_slot |= {slot.spec.slot: cell for slot in assignment.slots}
+        if assignments:
             self._merge_assignments(assignment)
+
+    def remove_unlinked_assignments(self) -> None:
+        """Forget the cached assignments of the cells that have not invited this incarnation."""
+        for cell in [cell for cell in self.assignments if cell not in self._cells.links]:
+            self._remove_assignment(cell)
 
     def has_controller(self, slot: SlotId) -> bool:
         """Return whether a controller could grant `slot` another lease."""
@@ -72,15 +84,15 @@ class CellMultiplexer:
             await asyncio.wait(new_calls.values(), timeout=links[self._cells.home_cell].timing.progress_interval_s)
         self.answering_cells = {cell for cell in parts if self._calls[cell].done() and self._calls[cell].result()}
         for cell, part in parts.items():
-            if cell not in self.answering_cells and cell in self._assignments:
-                self._peers.relay_report(part, self._assignments[cell].addresses)
+            if cell not in self.answering_cells and cell in self.assignments:
+                self._peers.relay_report(part, self.assignments[cell].addresses)
 
     def _select_part(self, report: ReportProgress, cell: CellId) -> ReportProgress:
         slots = [progress for progress in report.slots if self._cells_by_slot[progress.slot] == cell]
         idle_epochs = {slot: epoch for slot, epoch in report.idle_epochs.items() if self._cells_by_slot[slot] == cell}
         foreign_slots = [
             slot.spec.slot
-            for other_cell, assignment in self._assignments.items()
+            for other_cell, assignment in self.assignments.items()
             if other_cell != cell
             for slot in assignment.slots
             if any(lease.role is WriterRole.OWNER and lease.writer == report.writer for lease in slot.leases)
@@ -88,13 +100,13 @@ class CellMultiplexer:
         return replace(report, slots=slots, idle_epochs=idle_epochs, foreign_slots=foreign_slots, cell=cell)
 
     def _remove_assignment(self, cell: CellId) -> None:
-        if assignment := self._assignments.pop(cell, None):
-            self._merge_assignments(self._assignments.get(self._cells.home_cell, assignment))
+        if assignment := self.assignments.pop(cell, None):
+            self._merge_assignments(self.assignments.get(self._cells.home_cell, assignment))
 
     def _merge_assignments(self, latest: Assignment) -> None:
         """Every cell states the whole capacity of the process and the same ring, so those are taken from `latest`."""
-        slots = [slot for assignment in self._assignments.values() for slot in assignment.slots]
-        addresses = dict(item for assignment in self._assignments.values() for item in assignment.addresses.items())
+        slots = [slot for assignment in self.assignments.values() for slot in assignment.slots]
+        addresses = dict(item for assignment in self.assignments.values() for item in assignment.addresses.items())
         self._on_assignment(replace(latest, slots=slots, addresses=addresses))
 
     async def _call_controller(self, link: ControllerLink, report: ReportProgress) -> bool:

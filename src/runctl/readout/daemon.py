@@ -24,6 +24,7 @@ from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, Peer
 from runctl.protocol.membership import GetRunStateCache, JoinCell, RunStateCacheReport, ScheduleUpdate
 from runctl.protocol.proxies import TransferTicks
 from runctl.protocol.windows import HeldSlots, SetWindows, ShareWindows
+from runctl.readout.cache import AssignmentCache, CacheFile
 from runctl.readout.cells import CellMultiplexer
 from runctl.readout.confirmation import confirm_leases
 from runctl.readout.following import FollowerService
@@ -31,6 +32,7 @@ from runctl.readout.proxy_client import ProxyClient
 from runctl.readout.proxy_service import ProxyService
 from runctl.readout.shared_alerts import SharedAlerts
 from runctl.readout.slots import CaptureSet
+from runctl.readout.succession import LeaseSuccession
 from runctl.runs.exclusions import add_alert_windows
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
@@ -41,7 +43,7 @@ STALLED_READ_FLUSH_COUNT = 6
 
 
 class Readout:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, cache_file: CacheFile) -> None:
         self._context = context
         self._group = asyncio.TaskGroup()
         router = Router()
@@ -59,8 +61,10 @@ class Readout:
         self._shared_version = 0
         self._assignment: Assignment | None = None
         self.slots = CaptureSet(context, self._link, self._create_frontend)
+        self._cache = AssignmentCache(cache_file)
+        self._succession = LeaseSuccession(self.slots.writer, context.network, self._handle_succession)
         self._followers = FollowerService(context.frontend_network, self._clock, lambda: self.slots.captures)
-        self.slots.peers.on_connect = self._send_shared_alerts
+        self.slots.peers.on_connect = self._send_shared_windows
         self._link.on_leadership = self.slots.changed.notify
         self._link.on_schedule = self._set_schedule
         self._cells = CellLinks(context, self._link, router)
@@ -85,6 +89,7 @@ class Readout:
         router.add(JoinCell, self._cells.join_cell)
         router.add(PollFrontend, self._poll_frontend)
         self._followers.add_handlers(router)
+        self._multiplexer.add_assignments(self._cache.record.assignments)
         listener = await self._context.network.listen(self._context.node.address, router)
         try:
             async with self._group:
@@ -96,6 +101,8 @@ class Readout:
                 self._group.create_task(self._proxy_client.follow_controller(self._link))
                 self._group.create_task(self._alert_forwarder.run())
                 self._group.create_task(self._proxy_service.run())
+                self._group.create_task(self._succession.run())
+                self._group.create_task(self._cache.run())
                 await self._report_progress()
         finally:
             listener.close()
@@ -116,6 +123,15 @@ class Readout:
 
     def _set_assignment(self, assignment: Assignment) -> None:
         self._assignment = assignment
+        self._cache.update_record(self._multiplexer.assignments, self._link.schedule_update)
+        self._reconcile_slots()
+
+    def _handle_succession(self) -> None:
+        # The cached schedule is a last resort, for a server that has restarted as a whole.
+        if self._schedule is None and self._succession.has_resumed and self._cache.record.schedule_update:
+            self._set_schedule(self._cache.record.schedule_update)
+        if not self._succession.is_active:
+            self._multiplexer.remove_unlinked_assignments()
         self._reconcile_slots()
 
     def _set_schedule(self, update: ScheduleUpdate) -> None:
@@ -123,6 +139,7 @@ class Readout:
         if update.schedule != self._schedule:
             self._schedule = update.schedule
             self._shared_alerts.set_control(update.control)
+            self._cache.update_record(self._multiplexer.assignments, update)
             self._reconcile_slots()
 
     def _set_windows(self, _: Connection, request: SetWindows) -> HeldSlots | Awaitable[HeldSlots]:
@@ -151,9 +168,14 @@ class Readout:
         self._refresh_alert_windows()
         return new_alerts
 
-    def _send_shared_alerts(self, connection: Connection) -> None:
-        if alerts := self._shared_alerts.list_alerts():
-            connection.send(ShareWindows(alerts))
+    def _send_shared_windows(self, connection: Connection) -> None:
+        """Without a controller, the peer's server may have restarted and missed the latest schedule."""
+        has_controller = self._cells.home_cell in self._multiplexer.answering_cells
+        message = ShareWindows(
+            self._shared_alerts.list_alerts(), None if has_controller else self._link.schedule_update
+        )
+        if message.alerts or message.update:
+            connection.send(message)
 
     def _list_alert_windows(self) -> list[Window]:
         shared_windows = [alert.build_window() for alert in self._shared_alerts.list_alerts()]
@@ -174,11 +196,12 @@ class Readout:
         return HeldSlots(await confirm_leases(leases, self.slots.get_storage_connection, alert))
 
     def _reconcile_slots(self) -> None:
-        if self._assignment and self._schedule:
+        assignment = self._assignment and self._succession.resolve_assignment(self._assignment)
+        if assignment and self._schedule:
             self._alert_windows = self._list_alert_windows()
-            schedule = add_alert_windows(self._schedule, self._alert_windows, self._assignment.grid_ticks)
+            schedule = add_alert_windows(self._schedule, self._alert_windows, assignment.grid_ticks)
             self._followers.prepare_assignment(schedule)
-            self.slots.set_desired_state(self._assignment, schedule)
+            self.slots.set_desired_state(assignment, schedule)
 
     def _create_frontend(self, address: Address) -> FrontendClient:
         stall_timeout_s = STALLED_READ_FLUSH_COUNT * self._link.timing.flush_interval_s
@@ -213,4 +236,4 @@ class Readout:
 
 async def run_daemon(context: NodeContext) -> None:
     retain_freed_memory()
-    await Readout(context).run()
+    await Readout(context, CacheFile(context.directory)).run()

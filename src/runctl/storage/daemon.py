@@ -14,6 +14,7 @@ from runctl.node.memory import retain_freed_memory
 from runctl.protocol.membership import DataLinkPeers, JoinCell, StorageReport
 from runctl.protocol.storage import (
     Append,
+    ClaimEpochs,
     CopyRanges,
     Fence,
     GetInventory,
@@ -93,6 +94,7 @@ class StorageDaemon:
         router, service = Router(tolerates_idle_peers=True), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
         router.add(Fence, lambda _, request: service.fence_slots(request))
+        router.add(ClaimEpochs, lambda _, request: service.claim_epochs(request))
         router.add(CheckEpochs, self._check_epochs)
         router.add(ReadLog, lambda _, request: service.read_log(request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))

@@ -1,4 +1,4 @@
-"""Decides which appends a node admits (F2, F3).
+"""Decides which appends a node admits (F2, F3), and which restarted writer gets a reserved epoch.
 
 Fences only accumulate, and no append changes them. They need no disk: an epoch lists its nodes' boot IDs, so after a
 restart the boot ID refuses every epoch that an earlier fence applied to.
@@ -10,7 +10,7 @@ from runctl.model.blocks import LogId
 from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.leases import EpochRange
 from runctl.model.ticks import MIN_TICK, Tick, TickRange, merge_ranges
-from runctl.protocol.storage import AppendEntry, AppendResult, FenceEntry
+from runctl.protocol.storage import AppendEntry, AppendResult, ClaimResult, FenceEntry
 
 
 class FenceTable:
@@ -18,12 +18,23 @@ class FenceTable:
         self._boot_id = boot_id
         self._retired_epochs: dict[SlotId, list[EpochRange]] = {}
         self._fence_ticks: dict[LogId, Tick] = {}
+        # The incarnation to which each claimed epoch is granted, until the epoch is retired.
+        self._claimants: dict[SlotId, dict[Epoch, Incarnation]] = {}
 
     def add_fence(self, entry: FenceEntry) -> None:
         ranges = cast(list[TickRange], self._retired_epochs.get(entry.slot, []) + entry.retired_epochs)
         self._retired_epochs[entry.slot] = cast(list[EpochRange], merge_ranges(ranges))
         for stream, tick in entry.fence_ticks.items():
             self.raise_fence_tick((entry.slot, stream), tick)
+        claimants = self._claimants.get(entry.slot, {})
+        for epoch in [epoch for epoch in claimants if self.is_retired(entry.slot, epoch)]:
+            del claimants[epoch]
+
+    def claim_epoch(self, slot: SlotId, epoch: Epoch, incarnation: Incarnation) -> ClaimResult:
+        if self.is_retired(slot, epoch):
+            return ClaimResult.RETIRED
+        claimant = self._claimants.setdefault(slot, {}).setdefault(epoch, incarnation)
+        return ClaimResult.GRANTED if claimant == incarnation else ClaimResult.TAKEN
 
     def raise_fence_tick(self, log_id: LogId, tick: Tick) -> None:
         self._fence_ticks[log_id] = max(tick, self.get_fence_tick(log_id))

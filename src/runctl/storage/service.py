@@ -14,6 +14,9 @@ from runctl.protocol.storage import (
     AppendEntry,
     AppendReply,
     AppendResult,
+    ClaimAnswer,
+    ClaimEpochs,
+    ClaimReply,
     Fence,
     FenceReply,
     GetInventory,
@@ -143,6 +146,18 @@ class StorageService:
     def check_epochs(self, request: CheckEpochs) -> EpochStatus:
         retired_epochs = [entry for entry in request.epochs if self._fences.is_retired(entry.slot, entry.epoch)]
         return EpochStatus(None if self.committer.is_disk_failed else self.boot_id, retired_epochs)
+
+    def claim_epochs(self, request: ClaimEpochs) -> ClaimReply:
+        """A failed disk still votes, because claims need no disk, but it lists no ticks."""
+        answers = []
+        for claim in request.claims:
+            logs = {
+                stream: self.log.index.describe_log((claim.slot, stream), tick)
+                for stream, tick in claim.first_ticks.items()
+                if not self.committer.is_disk_failed
+            }
+            answers.append(ClaimAnswer(self._fences.claim_epoch(claim.slot, claim.epoch, request.incarnation), logs))
+        return ClaimReply(self.boot_id, answers)
 
     def fence_slots(self, request: Fence) -> Awaitable[FenceReply]:
         """The fences take effect before this returns. An undeclared, failed disk's result raises RefusedError."""

@@ -16,15 +16,15 @@ def test_promoted_standby_keeps_its_epoch():
     record = assign_writers(assign_writers(SlotRecord(SLOT), "x", "y", NODESETS[0], 2), "y", "z", NODESETS[0], 2)
     assert list_roles(record) == [
         (1, "x", WriterRole.OUTGOING),
-        (2, "y", WriterRole.OWNER),
-        (3, "z", WriterRole.STANDBY),
+        (5, "y", WriterRole.OWNER),
+        (9, "z", WriterRole.STANDBY),
     ]
     assert record.move_count == 1
 
 
 def test_new_boot_id_gives_both_writers_new_epochs_and_is_no_move():
     record = assign_writers(assign_writers(SlotRecord(SLOT), "x", "y", NODESETS[0], 2), "x", "y", NODESETS[1], 2)
-    assert list_roles(record)[2:] == [(3, "x", WriterRole.OWNER), (4, "y", WriterRole.STANDBY)]
+    assert list_roles(record)[2:] == [(9, "x", WriterRole.OWNER), (13, "y", WriterRole.STANDBY)]
     assert (record.move_count, record.list_retired_epochs()) == (0, [(0, 1)])
 
 
@@ -36,11 +36,12 @@ def test_epoch_never_changes_its_terms_and_never_returns(steps):
         record = assign_writers(record, owner, standby, nodeset, 2)
         assert assign_writers(record, owner, standby, nodeset, 2) == record
         if retires:
-            retired.update([lease.epoch for lease in record.leases if lease.role is WriterRole.OUTGOING][-1:])
+            retired.update(*[lease.epochs for lease in record.leases if lease.role is WriterRole.OUTGOING][-1:])
             record = retire_leases(record, retired)
         assert (record.owner, record.find_writer(WriterRole.STANDBY)) == (owner, standby)
         assert record.epoch > previous.epoch if owner and owner != previous.owner else record.epoch >= previous.epoch
         assert not standby or record.find_lease(WriterRole.STANDBY).epoch > record.epoch
         assert {epoch for bounds in record.list_retired_epochs() for epoch in range(*bounds)} == retired
         for lease in record.leases:
-            assert terms.setdefault(lease.epoch, (lease.writer, lease.nodeset)) == (lease.writer, lease.nodeset)
+            lease_terms = lease.epoch, lease.writer, lease.nodeset
+            assert all(terms.setdefault(epoch, lease_terms) == lease_terms for epoch in lease.epochs)

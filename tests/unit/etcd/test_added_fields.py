@@ -67,3 +67,9 @@ def test_run_keeps_queue_number():
 def test_log_state_keeps_frontend_gaps():
     record = read_sample_record("frontend_gaps.json", SLOTS, SLOTS.build_key(1))
     assert record.logs["raw"].frontend_gaps == ((2000, 3000),)
+
+
+def test_lease_reserves_epochs_only_if_it_says_so():
+    record = read_sample_record("reserved_epochs.json", SLOTS, SLOTS.build_key(1))
+    assert [lease.epochs for lease in record.leases] == [range(2, 3), range(7, 11)]
+    assert record.list_retired_epochs() == [(0, 2), (3, 7)]

@@ -159,7 +159,7 @@ class AssembledLog:
         if self._is_copyset_lost or any(lease.writer is None for lease in leases):
             return
         for save in intersect_content(self.saves, self.uncommitted):
-            if save.epoch <= self._record.last_epoch and all(lease.epoch != save.epoch for lease in leases):
+            if save.epoch <= self._record.last_epoch and all(save.epoch not in lease.epochs for lease in leases):
                 cause = f"epoch={save.epoch} saved them, but its lease was dropped before they were committed"
                 self.add_violation(ViolationKind.STALE_WRITE, save[:2], cause)
 

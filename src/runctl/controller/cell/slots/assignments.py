@@ -118,7 +118,7 @@ class AssignmentPublisher:
         slots = [
             slot
             for slot in map(self._describe_slot, specs)
-            if any(lease.writer == member.writer for lease in slot.leases)
+            if any(lease.writer and lease.writer.node == member.node.name for lease in slot.leases)
         ]
         leases = [lease for slot in slots for lease in slot.leases]
         names = [item.node for lease in leases for item in (lease.writer, *lease.nodeset) if item]
@@ -129,7 +129,12 @@ class AssignmentPublisher:
 
     def _describe_slot(self, spec: SlotSpec) -> AssignedSlot:
         slot, valid_leases = spec.slot, self._table.get_record(spec.slot).list_valid_leases()
-        leases = {lease.writer: lease for lease in valid_leases if not self._membership.has_exited(lease.writer)}
+        # A restarted process resumes its predecessor's lease if that stays valid, as it does while etcd is down.
+        leases = {
+            member.node.name: lease
+            for lease in valid_leases
+            if (member := self._membership.find_writer_member(lease.writer)) and not member.has_exited
+        }
         first_ticks = {stream: self._table.get_log_state(slot, stream).final_tick for stream in spec.streams}
         saved_ranges = {
             stream: subtract_ranges([(MIN_TICK, MAX_TICK)], self._progress.list_unsaved_ranges(slot, stream))

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from runctl.model.extents import StorageReplica
 from runctl.model.identifiers import Epoch
-from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
+from runctl.model.leases import SUCCESSOR_EPOCH_COUNT, Lease, SlotRecord, Writer, WriterRole
 
 # In the order of their epochs.
 ACTIVE_ROLES = (WriterRole.OWNER, WriterRole.STANDBY, WriterRole.AUXILIARY)
@@ -37,10 +37,13 @@ def assign_writers(
     for role, writer, role_nodeset in zip(ACTIVE_ROLES, writers, nodesets, strict=True):
         if writer:
             terms = writer, role_nodeset, replica_count
-            kept = [lease.epoch for lease in current if (lease.writer, lease.nodeset, lease.replica_count) == terms]
-            epoch = kept[0] if kept and kept[0] > min_epoch else Epoch(last_epoch + 1)
-            leases[epoch] = Lease(epoch, role, *terms)
-            last_epoch, min_epoch = max(last_epoch, epoch), epoch
+            kept = [lease for lease in current if (lease.writer, lease.nodeset, lease.replica_count) == terms]
+            if kept and kept[0].epoch > min_epoch:
+                granted = replace(kept[0], role=role)
+            else:
+                granted = Lease(Epoch(last_epoch + 1), role, *terms, SUCCESSOR_EPOCH_COUNT)
+            leases[granted.epoch] = granted
+            last_epoch, min_epoch = max(last_epoch, Epoch(granted.epochs[-1])), granted.epoch
     has_moved = bool(owner and record.last_epoch) and owner != record.owner
     return replace(
         record, leases=tuple(leases.values()), last_epoch=last_epoch, move_count=record.move_count + has_moved

@@ -1,0 +1,144 @@
+"""Restarted writers resume their predecessors' leases without a control plane, each under an epoch of its own.
+
+The oracle fails every test in which two incarnations use one epoch.
+"""
+
+import asyncio
+
+import pytest
+
+from runctl.etcd.keys import LOSSES
+from runctl.model.identifiers import NodeKind
+from runctl.model.leases import SUCCESSOR_EPOCH_COUNT, WriterRole
+from runctl.protocol.queries import MoveSlots
+from tests.simulation import faults
+from tests.simulation.scenario import run_script, wait_until
+from tests.simulation.test_fencing_rules import is_listed
+from tests.simulation.virtual_cluster import use_two_cells, use_two_replicas
+
+# Long enough for a restarted writer to claim its epochs.
+RESUME_TIMEOUT_S = 2.5
+
+
+def list_writers(cluster):
+    return cluster.list_names(NodeKind.READOUT)
+
+
+def find_capture(cluster, name):
+    return cluster.daemons[name].slots.captures.get(1)
+
+
+async def wait_for_schedule(cluster):
+    """A real `run start` returns only when the writers have confirmed its window."""
+    version = cluster.read_control().schedule_version
+    await wait_until(lambda: all(cluster.daemons[name]._schedule.version == version for name in list_writers(cluster)))
+
+
+async def restart_writers(cluster):
+    faults.restart_nodes(cluster, list_writers(cluster))
+    await asyncio.sleep(RESUME_TIMEOUT_S)
+
+
+def cut_store(cluster):
+    return faults.cut_links(cluster, [faults.STORE_HOST], faults.list_hosts(cluster))
+
+
+@pytest.mark.parametrize("edit_spec", [use_two_replicas, use_two_cells])
+@pytest.mark.parametrize("outage", [faults.pause_control_plane, cut_store])
+def test_writers_that_restart_without_a_control_plane_lose_nothing(outage, edit_spec):
+    async def play_script(cluster, _operator):
+        await wait_for_schedule(cluster)
+        for _ in outage(cluster):
+            faults.restart_nodes(cluster, list_writers(cluster))
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+
+    run_script(play_script, edit_spec=edit_spec)
+
+
+def test_writers_resume_after_their_servers_reboot():
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        for _ in faults.pause_control_plane(cluster):
+            for _ in faults.cut_power(cluster, list_writers(cluster)):
+                await asyncio.sleep(1)
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+
+    run_script(play_script)
+
+
+def test_writers_without_a_cache_get_their_leases_from_a_controller_without_a_store():
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        for _ in cut_store(cluster):
+            cluster.cache_files.clear()
+            faults.restart_nodes(cluster, list_writers(cluster))
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+
+    run_script(play_script)
+
+
+def test_each_restart_from_the_same_disk_image_takes_the_next_epoch_until_none_is_left():
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+        images = {name: list(file.versions) for name, file in cluster.cache_files.items()}
+        epochs = []
+        for _ in faults.pause_control_plane(cluster):
+            for _ in range(SUCCESSOR_EPOCH_COUNT + 1):
+                for name, versions in images.items():
+                    cluster.cache_files[name].versions = list(versions)
+                await restart_writers(cluster)
+                capture = find_capture(cluster, lease.writer.node)
+                epochs.append(capture and capture.lease.epoch)
+        assert epochs == [*lease.epochs[1:], None]
+
+    run_script(play_script)
+
+
+def test_minority_of_a_nodeset_grants_no_epoch():
+    """The two nodes that have not heard of the first successor are a copyset."""
+
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+        owner, hosts = lease.writer.node, [faults.get_host(cluster, replica.node) for replica in lease.nodeset]
+        for _ in faults.pause_control_plane(cluster):
+            for cut_hosts in (hosts[:2], hosts[2:]):
+                for _ in faults.cut_links(cluster, [faults.get_host(cluster, owner)], cut_hosts):
+                    faults.restart_nodes(cluster, [owner])
+                    await asyncio.sleep(RESUME_TIMEOUT_S)
+                    assert find_capture(cluster, owner) is None
+            await wait_until(lambda: find_capture(cluster, owner))
+
+    run_script(play_script, edit_spec=use_two_replicas)
+
+
+def test_writer_with_an_old_cache_does_not_resume_a_retired_lease():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+        file = cluster.cache_files[lease.writer.node]
+        image = list(file.versions)
+        await operator.controller.call(MoveSlots([1], None, "operator"))
+        await wait_until(lambda: not is_listed(cluster, lease))
+        for _ in faults.pause_control_plane(cluster):
+            file.versions = image
+            faults.restart_nodes(cluster, [lease.writer.node])
+            await asyncio.sleep(RESUME_TIMEOUT_S)
+            assert find_capture(cluster, lease.writer.node) is None
+
+    run_script(play_script)
+
+
+def test_resumed_writer_reports_no_loss_of_ticks_whose_other_copy_is_down():
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+        for _ in faults.pause_control_plane(cluster):
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+            for _ in faults.cut_power(cluster, [lease.nodeset[0].node]):
+                await restart_writers(cluster)
+                assert not any(writer.losses for writer in find_capture(cluster, lease.writer.node).writers.values())
+        assert not cluster.read_table(LOSSES)
+
+    run_script(play_script, edit_spec=use_two_replicas)
