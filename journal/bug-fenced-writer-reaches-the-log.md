@@ -18,11 +18,17 @@ In that case, as after a blackout, the answers are the same for a stale append a
 decides: a dropped epoch's tick is kept if a window requests it, and is otherwise ignored. A listed lease saves an unrequested tick only before a stop reaches it, and such a tick
 is still found under that lease's epoch unless its other copies are gone too.
 
-**Still open.** After such a restart, a dropped epoch's ticks are still adopted inside a window, and anywhere in the stream that dumps use: an alert reaches the writers without etcd and can be recorded
-after any delay, so nothing proves that a tick of that stream was not requested. A pause is therefore affected only in a raw run, or for a slot with one stream. The bytes are
-correct. Two ways to tell the cases apart on disk were examined and not built. Storing a duplicate again under its new epoch fails, because a stale append can then replace the valid one. Records of admissions need a new
-log format and a sync for each duplicate, and boots of earlier releases have none.
+That left the stream that dumps use, because an alert reaches the writers without etcd, so nothing proves that one of its ticks was not requested. Only the disk can tell the two cases apart.
+Storing a duplicate again under its new epoch fails, because a stale append can then replace the valid one. So admissions are now durable, in log format 3:
+
+- A node that skips a chunk which it holds from another epoch syncs an admission record before it answers.
+- A chunk that replaces a copy of another epoch leaves an admission of that epoch in the index. A restart derives it again from the two chunks.
+- Checkpoints repeat the untrimmed admissions, so they outlive their files.
+
+A restarted node's answer is then as exact as any other, and a dropped epoch's ticks are ignored whatever has restarted. An admission is lost only with a disk's content, which F1 counts.
+The rules of the two previous paragraphs remain for leases of 0.3.0 and earlier, whose nodes stored no admissions. Those are listed only until the first fence after the upgrade.
 
 **Test.** `tests/simulation/test_missed_fence.py` and `tests/unit/log/test_dropped_epochs.py`. In the tester's case, the cut-off nodes took 3,823 such fragments, and none was archived.
 
-**Cost.** One field in a fence's answer, and one update of a range per append. Speed was not measured.
+**Cost.** One field in a fence's answer. A duplicate from another epoch now waits for a sync, and a full node can refuse it. Earlier releases refuse log files of version 3.
+Files of version 2 and their indexes are read in place. Speed was not measured, and the case with a whole copyset's restart ran only on virtual time.

@@ -19,22 +19,9 @@ from tests.simulation.faults import restart_nodes
 from tests.simulation.test_fencing_rules import cut_nodes, is_listed, wait_until
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload, use_two_replicas
 
-COPYSET_RESTART_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="if a storage node that missed a fence restarts together with a whole copyset, "
-    "a retired writer's data can enter the log of a dump's stream",
-)
 
-
-@pytest.mark.parametrize(
-    ("stream", "restart_count"),
-    [
-        *[(Stream.REDUCED, restart_count) for restart_count in (0, 1, 2, 4)],
-        (Stream.RAW, 1),
-        pytest.param(Stream.RAW, 2, marks=COPYSET_RESTART_BUG),
-    ],
-)
+@pytest.mark.parametrize("stream", Stream)
+@pytest.mark.parametrize("restart_count", [0, 1, 2, 4])
 def test_append_of_a_dropped_epoch_between_runs_is_not_committed(stream, restart_count):
     async def play_script(cluster, operator):
         lease, log = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), (1, stream)

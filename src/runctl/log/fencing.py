@@ -90,10 +90,12 @@ def omit_dropped_epochs(
 
     All that those epochs saved is in the log (F6). A node that missed their fence may since have admitted more (F4).
 
-    A node that has restarted no longer knows whether it acknowledged such a tick to a listed lease as well. But if that
-    lease saved the tick, the rest of its copyset has it too, and the lease is not fenced before they answer (F3). So
-    the tick is kept only if `answers` and `lost_nodes` show a whole copyset of which no node can prove its absence.
-    Even then it is omitted if it is in `unrequested`, which has ticks that no lease can have been asked to save.
+    If it has acknowledged such a tick to a listed lease as well, its answer lists that admission, and the tick is kept.
+
+    Releases up to 0.3.0 stored no admissions, which matters while one of their leases is listed. If that lease saved
+    the tick, the rest of its copyset has it too, and the lease is not fenced before they answer (F3). So the tick is
+    kept only if `answers` and `lost_nodes` show a whole copyset of which no node can prove its absence. Even then it is
+    omitted if it is in `unrequested`, which has ticks that no lease can have been asked to save.
     """
     inventory = answer.inventories[stream]
     listed_epochs = {epoch for lease in record.leases for epoch in lease.epochs}
@@ -106,6 +108,9 @@ def omit_dropped_epochs(
         return replica.node in lost_nodes if other is None else other.replica != replica or other.has_damage
 
     def may_have_saved_any_tick(lease: Lease) -> bool:
+        # Leases have reserved epochs since the release that stores admissions.
+        if lease.successor_count:
+            return False
         replicas = [replica for replica in lease.nodeset if replica.node == answer.replica.node]
         has_restarted = any(replica.boot_id != answer.replica.boot_id for replica in replicas)
         return has_restarted and count_racks(filter(may_have_lost_ticks, lease.nodeset)) >= lease.replica_count

@@ -87,7 +87,7 @@ class LogInventory(Struct, frozen=True, array_like=True):
     # The untrimmed ticks that the node holds and does not know to be damaged, in order.
     held: list[HeldRange]
     damaged: list[TickRange]
-    # In a fence's answer: the ticks that this boot has admitted from each epoch. `held` names one epoch per tick.
+    # In a fence's answer: further epochs that have appended held ticks. `held` names only one epoch per tick.
     admitted: dict[Epoch, list[TickRange]] = {}
 
 

@@ -5,6 +5,8 @@ do not rely on each other, and may store the same ticks.
 """
 
 from collections.abc import Mapping, Sequence
+from itertools import groupby
+from operator import attrgetter
 
 from runctl.model.blocks import LogId
 from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
@@ -15,7 +17,7 @@ from runctl.storage.disk import BLOCK_SIZE, MIN_ALIGNED_BYTES
 from runctl.storage.file_index import MAX_SEQUENCE_BYTES, ROW
 from runctl.storage.log_format import DESCRIPTOR_SIZE, MIN_PADDING_BYTES, has_valid_fields
 from runctl.storage.node_index import NodeIndex
-from runctl.storage.records import MAX_CHUNK_BYTES, MAX_RECORD_BYTES, DataRecord, EpochRecord, Record
+from runctl.storage.records import MAX_CHUNK_BYTES, MAX_RECORD_BYTES, AdmissionRecord, DataRecord, EpochRecord, Record
 from runctl.storage.space import SpaceAccount
 
 # Upper bounds on what each item adds to the log file, which stores its metadata twice, and to the index file.
@@ -55,7 +57,7 @@ class CommitBatch:
         self._data_records: list[Record] = []
         self._added_ranges: dict[LogId, list[TickRange]] = {}
         self._payload_bytes = 0
-        checkpoint_record_count = len(index.epochs) + len(index.trims)
+        checkpoint_record_count = len(index.epochs) + len(index.trims) + index.admissions.record_count
         # An upper bound on the space for this commit and one checkpoint.
         self.required_bytes = 2 * COMMIT_OVERHEAD_BYTES + checkpoint_record_count * RECORD_OVERHEAD_BYTES
 
@@ -74,18 +76,31 @@ class CommitBatch:
             if (missing := self._index.list_missing_ranges(log_id, chunk.start_tick, chunk.end_tick))
             and (not added_ranges or subtract_ranges(missing, added_ranges))
         ]
-        if not new_chunks:
+        admissions = self._list_admissions(log_id, chunks) if len(new_chunks) < len(chunks) else []
+        if not new_chunks and not admissions:
             return AppendResult.SYNCED
-        overhead_bytes = 2 * RECORD_OVERHEAD_BYTES + len(new_chunks) * CHUNK_OVERHEAD_BYTES
-        if len(new_chunks[0].data) >= MIN_ALIGNED_BYTES:
+        # An admission is repeated in each checkpoint.
+        overhead_bytes = 2 * (1 + len(admissions)) * RECORD_OVERHEAD_BYTES + len(new_chunks) * CHUNK_OVERHEAD_BYTES
+        if new_chunks and len(new_chunks[0].data) >= MIN_ALIGNED_BYTES:
             overhead_bytes += RECORD_OVERHEAD_BYTES + MIN_PADDING_BYTES + BLOCK_SIZE
         if not self._reserve_space(count_payload_bytes(new_chunks), overhead_bytes, priority):
             return AppendResult.NO_SPACE
-        self._data_records.append(DataRecord(log_id, new_chunks))
+        self._data_records += admissions
+        if new_chunks:
+            self._data_records.append(DataRecord(log_id, new_chunks))
         tick_range = chunks[0].start_tick, chunks[-1].end_tick
         self._added_ranges[log_id] = merge_ranges([*added_ranges, tick_range]) if added_ranges else [tick_range]
         self._raise_epoch(log_id[0], epoch)
         return AppendResult.SYNCED
+
+    def _list_admissions(self, log_id: LogId, chunks: Sequence[Chunk]) -> list[AdmissionRecord]:
+        """Return the records which say that the epochs of `chunks` have appended them, unless the index says so."""
+        records = []
+        for epoch, group in groupby(chunks, key=attrgetter("epoch")):
+            run = list(group)
+            if not self._index.is_held_from_epoch(log_id, epoch, run[0].start_tick, run[-1].end_tick):
+                records.append(AdmissionRecord(log_id, epoch, run[0].start_tick, run[-1].end_tick))
+        return records
 
     def add_epochs(self, epochs: Mapping[SlotId, Epoch]) -> None:
         """They have the lowest priority, so that a full node does not grow."""

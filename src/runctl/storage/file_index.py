@@ -16,10 +16,12 @@ from runctl.model.blocks import LogId
 from runctl.model.chunks import Chunk
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import Tick
-from runctl.storage.log_format import FORMAT_VERSION
-from runctl.storage.records import MAX_RECORD_BYTES, EpochRecord, TrimRecord
+from runctl.storage.admissions import AdmissionTable
+from runctl.storage.records import MAX_RECORD_BYTES, AdmissionRecord, EpochRecord, MetadataRecord, TrimRecord
 
 INDEX_SUFFIX = ".index"
+# Log format 3 only adds a type of record, so the index files of format 2 need not be rebuilt.
+FORMAT_VERSION = 2
 MAGIC = b"RUNCTIDX"
 # magic, version, summary size, summary checksum
 HEADER = struct.Struct("<8sIII")
@@ -57,7 +59,7 @@ class ChunkSequence(Struct, array_like=True, gc=False):
 class Summary(Struct, array_like=True):
     log_size: int
     sequences: list[ChunkSequence]
-    records: list[EpochRecord | TrimRecord]
+    records: list[MetadataRecord]
 
 
 class FileIndex:
@@ -74,10 +76,13 @@ class FileIndex:
         # The net effect of the file's other records.
         self._epochs: dict[SlotId, Epoch] = {}
         self._trims: dict[LogId, Tick] = {}
+        self._admissions = AdmissionTable()
 
-    def add_record(self, record: EpochRecord | TrimRecord) -> None:
+    def add_record(self, record: MetadataRecord) -> None:
         if isinstance(record, EpochRecord):
             self._epochs[record.slot] = max(record.epoch, self._epochs.get(record.slot, record.epoch))
+        elif isinstance(record, AdmissionRecord):
+            self._admissions.add_record(record)
         else:
             self._trims[record.log_id] = record.tick
 
@@ -101,7 +106,7 @@ class FileIndex:
 
     def estimate_index_size(self) -> int:
         """Return an upper bound on the size of the result of `encode_index`."""
-        record_bytes = (len(self._epochs) + len(self._trims)) * MAX_RECORD_BYTES
+        record_bytes = (len(self._epochs) + len(self._trims) + self._admissions.record_count) * MAX_RECORD_BYTES
         return (len(self.sequences) + 1) * MAX_SEQUENCE_BYTES + record_bytes + self.chunk_count * ROW.size
 
     def encode_index(self) -> bytes:
@@ -112,14 +117,15 @@ class FileIndex:
             offset += len(table)
         epoch_records = [EpochRecord(slot, epoch) for slot, epoch in self._epochs.items()]
         trim_records = [TrimRecord(log_id, tick) for log_id, tick in self._trims.items()]
-        summary = msgspec.msgpack.encode(Summary(self.log_size, self.sequences, [*epoch_records, *trim_records]))
+        records: list[MetadataRecord] = [*epoch_records, *trim_records, *self._admissions.list_records()]
+        summary = msgspec.msgpack.encode(Summary(self.log_size, self.sequences, records))
         return b"".join([HEADER.pack(MAGIC, FORMAT_VERSION, len(summary), crc32c(summary)), summary, *self.tables])
 
     def release_tables(self, tables_offset: int) -> None:
         """Free the memory of everything that the index file now holds."""
         self.tables = None
         self.tables_offset = tables_offset
-        self._open_sequences, self._epochs, self._trims = {}, {}, {}
+        self._open_sequences, self._epochs, self._trims, self._admissions = {}, {}, {}, AdmissionTable()
 
     def restore_tables(self, rebuilt: "FileIndex") -> None:
         """Take the rows of `rebuilt`, a new scan of the log file. It lacks any commit that became unreadable."""
@@ -132,7 +138,7 @@ class FileIndex:
             tables.get((sequence.log_id, sequence.start_tick, sequence.end_tick), bytearray())
             for sequence in self.sequences
         ]
-        self._epochs, self._trims = rebuilt._epochs, rebuilt._trims
+        self._epochs, self._trims, self._admissions = rebuilt._epochs, rebuilt._trims, rebuilt._admissions
 
 
 def parse_tables_offset(data: bytes | memoryview) -> int:

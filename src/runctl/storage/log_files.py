@@ -24,7 +24,7 @@ from runctl.storage.log_format import (
     parse_log,
 )
 from runctl.storage.node_index import NodeIndex
-from runctl.storage.records import DataRecord, EpochRecord, Record, TrimRecord
+from runctl.storage.records import DataRecord, MetadataRecord, Record
 from runctl.storage.salvage import read_around_bad_blocks
 from runctl.storage.space import RESERVE_FILE_COUNT, SpaceAccount
 from runctl.storage.version_1 import DumpStreams
@@ -255,7 +255,7 @@ class LogFiles:
 def index_commit(commit: Commit, file: FileIndex, index: NodeIndex) -> None:
     file.log_size = commit.offset + commit.size
     for record in commit.records:
-        if isinstance(record, EpochRecord | TrimRecord):
+        if isinstance(record, MetadataRecord):
             file.add_record(record)
             index.apply_record(record)
     for log_id, chunk, offset in iterate_chunks(commit):

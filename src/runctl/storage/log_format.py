@@ -18,12 +18,12 @@ from runctl.model.formats import check_format_version
 from runctl.model.ticks import MAX_TICK
 from runctl.storage import version_1
 from runctl.storage.disk import BLOCK_SIZE, Buffer, find_misalignment, round_up_to_block
-from runctl.storage.records import DataRecord, EpochRecord, PaddingRecord, Record, TrimRecord
+from runctl.storage.records import DataRecord, MetadataRecord, PaddingRecord, Record
 from runctl.storage.version_1 import DumpStreams
 from runctl.transport.codec import decode_value, encode_value
 from runctl.transport.errors import FrameError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 LOG_DIRECTORY_NAME = "log"
 LOG_SUFFIX = ".log"
 MAGIC = b"RUNCTLOG"
@@ -149,12 +149,12 @@ def parse_log(file_number: int, data: memoryview, dump_streams: DumpStreams) -> 
 
 
 def find_torn_metadata(file_number: int, data: memoryview, offset: int) -> Commit | None:
-    """Return the commit that looks torn at `offset`, with only its epochs and trims, or None if it has none.
+    """Return the commit that looks torn at `offset`, with only its metadata records, or None if it has none.
 
     It may be a synced checkpoint that shares its commit with a damaged chunk. These records are true even if it is not.
     """
     commit = find_commit(file_number, data, offset, dump_streams={})
-    records = [record for record in commit.records if isinstance(record, EpochRecord | TrimRecord)] if commit else []
+    records = [record for record in commit.records if isinstance(record, MetadataRecord)] if commit else []
     return commit._replace(records=records) if commit and records else None
 
 

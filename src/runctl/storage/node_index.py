@@ -1,4 +1,4 @@
-"""What a node holds: slot epochs, trims, and the files of each log's ticks. It lists only synced ticks."""
+"""What a node holds: slot epochs, trims, admissions, and the files of each log's ticks. It lists only synced ticks."""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -20,8 +20,9 @@ from runctl.model.ticks import (
     subtract_ranges,
 )
 from runctl.protocol.storage import HeldRange, LogInventory
+from runctl.storage.admissions import AdmissionTable
 from runctl.storage.file_index import ChunkSequence
-from runctl.storage.records import EpochRecord, Record, TrimRecord
+from runctl.storage.records import AdmissionRecord, EpochRecord, MetadataRecord, Record, TrimRecord
 
 
 class Location(Struct, gc=False):
@@ -36,6 +37,7 @@ class NodeIndex:
     def __init__(self) -> None:
         self.epochs: dict[SlotId, Epoch] = {}
         self.trims: dict[LogId, Tick] = {}
+        self.admissions = AdmissionTable()
         # Each list is sorted, disjoint and not empty.
         self.locations: dict[LogId, list[Location]] = {}
         self.damaged_ranges: dict[LogId, list[TickRange]] = {}
@@ -45,15 +47,21 @@ class NodeIndex:
     def get_trimmed_tick(self, log_id: LogId) -> Tick:
         return self.trims.get(log_id, MIN_TICK)
 
-    def apply_record(self, record: EpochRecord | TrimRecord) -> None:
+    def apply_record(self, record: MetadataRecord) -> None:
         """Call `drop_trimmed` after applying trims."""
         if isinstance(record, EpochRecord):
             self.epochs[record.slot] = max(record.epoch, self.epochs.get(record.slot, record.epoch))
+        elif isinstance(record, AdmissionRecord):
+            self.admissions.add_record(record)
         else:
             self.trims[record.log_id] = max(record.tick, self.get_trimmed_tick(record.log_id))
 
     def add_location(self, sequence: ChunkSequence, start_tick: Tick, end_tick: Tick) -> None:
         """Serve [start_tick, end_tick) from `sequence`, instead of any older copy."""
+        for old in self._list_locations(sequence.log_id, start_tick, end_tick):
+            if old.sequence.epoch != sequence.epoch:
+                replaced_range = max(start_tick, old.start_tick), min(end_tick, old.end_tick)
+                self.admissions.add_record(AdmissionRecord(sequence.log_id, old.sequence.epoch, *replaced_range))
         locations = self.locations.setdefault(sequence.log_id, [])
         index = self._remove_locations(locations, start_tick, end_tick)
         if index and (previous := locations[index - 1]).sequence is sequence and previous.end_tick == start_tick:
@@ -81,6 +89,11 @@ class NodeIndex:
         if not locations or locations[-1].end_tick <= start_tick:
             return []
         return locations[find_overlap(locations, start_tick, end_tick)]
+
+    def is_held_from_epoch(self, log_id: LogId, epoch: Epoch, start_tick: Tick, end_tick: Tick) -> bool:
+        locations = self._list_locations(log_id, start_tick, end_tick)
+        held = [(location.start_tick, location.end_tick) for location in locations if location.sequence.epoch == epoch]
+        return not subtract_ranges([(start_tick, end_tick)], [(MIN_TICK, self.get_trimmed_tick(log_id)), *held])
 
     def find_location(self, log_id: LogId, tick: Tick) -> Location | None:
         locations = self._list_locations(log_id, tick, Tick(tick + 1))
@@ -114,6 +127,7 @@ class NodeIndex:
                 del self.damaged_ranges[log_id]
 
     def drop_trimmed(self) -> None:
+        self.admissions.trim_logs(self.trims)
         for log_id, locations in list(self.locations.items()):
             trimmed_tick = self.get_trimmed_tick(log_id)
             if locations[0].start_tick < trimmed_tick:
@@ -153,4 +167,4 @@ class NodeIndex:
         """Return the records that must outlive the files in which they were first written."""
         records: list[Record] = [EpochRecord(slot, epoch) for slot, epoch in self.epochs.items()]
         records += [TrimRecord(log_id, tick) for log_id, tick in self.trims.items()]
-        return records
+        return [*records, *self.admissions.list_records()]

@@ -8,7 +8,7 @@ from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import Tick
 
 # Upper bounds on the encoding of a record without its chunks, and of a chunk without its data.
-MAX_RECORD_BYTES = 40
+MAX_RECORD_BYTES = 48
 MAX_CHUNK_BYTES = 64
 
 
@@ -36,4 +36,15 @@ class PaddingRecord(Struct, frozen=True, array_like=True, gc=False, tag=4):
     zeros: Blob
 
 
-Record = EpochRecord | TrimRecord | DataRecord | PaddingRecord
+class AdmissionRecord(Struct, frozen=True, array_like=True, gc=False, tag=5):
+    """`epoch` has appended these ticks, although the node may serve them from a chunk of another epoch."""
+
+    log_id: LogId
+    epoch: Epoch
+    start_tick: Tick
+    end_tick: Tick
+
+
+# The records that must outlive their file.
+MetadataRecord = EpochRecord | TrimRecord | AdmissionRecord
+Record = MetadataRecord | DataRecord | PaddingRecord

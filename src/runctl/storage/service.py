@@ -28,7 +28,6 @@ from runctl.protocol.storage import (
     Trim,
 )
 from runctl.protocol.windows import CheckEpochs, EpochStatus
-from runctl.storage.admissions import AdmissionTable
 from runctl.storage.batch import CommitBatch, are_chunks_valid, count_payload_bytes
 from runctl.storage.disk import Disk, DiskFailedError, NoSpaceError
 from runctl.storage.fences import FenceTable
@@ -50,7 +49,6 @@ class StorageService:
         self.committer = GroupCommitter(self.log)
         self.stale_write_count = 0
         self._fences = FenceTable(boot_id)
-        self._admissions = AdmissionTable()
         # The highest epochs that requests have named since the start. `maintain_files` makes them durable.
         self._seen_epochs: dict[SlotId, Epoch] = {}
         # The epoch of each slot's latest append.
@@ -69,8 +67,6 @@ class StorageService:
         entries = request.entries
         refusals = [self._check_entry(entry) for entry in entries]
         admitted = [entry for entry, refusal in zip(entries, refusals, strict=True) if not refusal]
-        for entry in admitted:
-            self._admissions.record_entry(entry)
 
         def add_entries(batch: CommitBatch) -> list[AppendResult]:
             return [
@@ -182,7 +178,7 @@ class StorageService:
 
     def _describe_fenced_log(self, log_id: LogId, final_tick: Tick) -> LogInventory:
         inventory = self.log.index.describe_log(log_id, final_tick)
-        return replace(inventory, admitted=self._admissions.list_ranges(log_id, final_tick))
+        return replace(inventory, admitted=self.log.index.admissions.list_ranges(log_id, final_tick))
 
     def check_disk(self) -> None:
         """Raise RefusedError after a failure, because the disk's content may then differ from the index."""
@@ -206,7 +202,6 @@ class StorageService:
         for trim in trims:
             self.log.index.apply_record(TrimRecord((trim.slot, trim.stream), trim.tick))
             self._fences.raise_fence_tick((trim.slot, trim.stream), trim.tick)
-            self._admissions.trim_log((trim.slot, trim.stream), trim.tick)
         self.log.index.drop_trimmed()
 
     async def maintain_files(self) -> None:

@@ -67,6 +67,35 @@ def test_restarted_copyset_keeps_every_tick_that_may_be_requested(has_all_reques
     assert decide_slot(record, logs, answers, (), 2).copies == [(STREAM, expected_extent)]
 
 
+def test_restarted_copyset_keeps_no_tick_if_its_nodes_store_admissions():
+    record = replace(RECORD, last_epoch=5, leases=(replace(build_lease(2), successor_count=3),))
+    assert not has_adoptable_ticks(record, 2, build_answers("bc", record, boot_id=2))
+
+
+@pytest.mark.parametrize("restart_count", range(3))
+@pytest.mark.parametrize("is_first_file_deleted", [False, True])
+@run_in_loop
+async def test_admissions_outlive_restarts_and_their_files(restart_count, is_first_file_deleted):
+    """The first restart scans the log file, and the second reads its index file."""
+    node = await start_storage()
+    await node.append_chunks(build_chunk(0, 2, epoch=2), epoch=2)
+    await node.append_chunks(build_chunk(4, 6), epoch=1)
+    await node.append_chunks(build_chunk(5, 6, epoch=2), epoch=2)
+    if is_first_file_deleted:
+        await node.restart()
+    # This chunk has new ticks, so it replaces all earlier copies.
+    await node.append_chunks(build_chunk(0, 10), epoch=1)
+    for _ in range(restart_count):
+        await node.service.maintain_files()
+        await node.restart()
+    assert (1 in node.service.log.files) == (not is_first_file_deleted or not restart_count)
+    answer = replace(build_answers("a", RECORD)["a"], inventories={STREAM: await node.fence_log((0, 2))})
+    held = omit_dropped_epochs(answer, STREAM, RECORD, {"a": answer}, ()).inventories[STREAM].held
+    assert held == [HeldRange(0, 2, 2), HeldRange(5, 6, 2)]
+    await node.trim_log(10)
+    assert not node.service.log.index.admissions.list_records()
+
+
 @run_in_loop
 async def test_ticks_that_a_listed_epoch_appended_again_are_kept():
     node = await start_storage()

@@ -81,6 +81,6 @@ async def test_node_refuses_to_start_on_a_newer_format(monkeypatch):
         patch.setattr(log_format, "FORMAT_VERSION", log_format.FORMAT_VERSION + 1)
         await node.append_chunks(build_chunk(0, 1))
     snapshot = node.disk.take_snapshot()
-    with pytest.raises(UnsupportedFormatError, match=r"format_version=3.*upgrade runctl"):
+    with pytest.raises(UnsupportedFormatError, match=r"format_version=4.*upgrade runctl"):
         await node.restart()
     assert node.disk.take_snapshot() == snapshot

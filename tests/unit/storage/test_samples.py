@@ -38,6 +38,8 @@ EXPECTED = {
     ),
     # Epoch 2 appended [6, 10), then epoch 1 appended [0, 8), and a fence named epoch 3.
     "version_2": ({7: 3}, [build_inventory(7, Stream.RAW, 2, (2, 8, 1), (8, 10, 2))]),
+    # The same, and then epoch 4 appended [3, 5).
+    "version_3": ({7: 4}, [build_inventory(7, Stream.RAW, 2, (2, 8, 1), (8, 10, 2))]),
 }
 
 
@@ -69,3 +71,11 @@ async def test_sample_opens_whole_and_is_deleted_once_archived(tmp_path, sample,
         assert not any(path.exists() for path in contents)
         assert await node.get_epochs() == expected_epochs
         assert await node.read_fragments(20, 22) == build_fragments(20, 22)
+
+
+@run_in_loop
+async def test_sample_has_its_admissions(tmp_path):
+    shutil.copytree(SAMPLES_DIRECTORY / "version_3", tmp_path / "log")
+    with closing(FileDisk(tmp_path / "log")) as disk:
+        node = await start_storage(disk)
+        assert (await node.fence_log()).admitted == {2: [(6, 8)], 4: [(3, 5)]}
