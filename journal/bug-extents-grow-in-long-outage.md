@@ -15,4 +15,4 @@ finds their data, as it does after both writers have failed. Reports of differen
 
 **Cost.** After such an outage, the forgotten ticks are `pending` until the fence is answered. During it, a follower that is over 500 extents behind waits for the control plane.
 
-**Not bounded.** A writer's losses, whose reasons nothing else records, and the controller's own list of reported extents while a fence is blocked. Neither was measured.
+**Not bounded.** The controller's own list of reported extents while a fence is blocked. It was not measured. A writer's losses had [the same bug](bug-losses-grow-in-long-outage.md).

@@ -5,13 +5,16 @@ from unittest.mock import patch
 
 import pytest
 
+from runctl.etcd.keys import LOSSES
+from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import to_ticks
+from runctl.sim.faults import FaultKind
 from tests.simulation import faults
-from tests.simulation.scenario import run_script, wait_until
+from tests.simulation.scenario import run_script, settle_runs, wait_until
 
 # A lower limit stands for a longer outage.
-MAX_EXTENT_COUNT = 8
+MAX_EXTENT_COUNT = EXACT_LOSS_COUNT = 8
 
 
 @pytest.mark.parametrize("restarts_writers", [False, True])
@@ -34,3 +37,23 @@ def test_extents_that_the_writers_forget_in_an_outage_enter_the_log(restarts_wri
 
     with patch("runctl.log.writer.MAX_EXTENT_COUNT", MAX_EXTENT_COUNT):
         run_script(play_script, max_age_s=10)
+
+
+def test_losses_that_the_writers_join_in_an_outage_enter_the_log_with_their_reason():
+    fault_count = 5 * EXACT_LOSS_COUNT
+
+    async def play_script(cluster, operator):
+        owner = cluster.daemons[cluster.read_slot_record(1).owner.node]
+        for _ in faults.pause_control_plane(cluster):
+            for _ in range(fault_count):
+                for _ in faults.hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, slots=[1]):
+                    await asyncio.sleep(0.1)
+                await asyncio.sleep(0.4)
+            await asyncio.sleep(cluster.spec.ring_depth_s)
+            writer = owner.slots.captures[1].writers[Stream.REDUCED]
+            assert len(writer.losses) <= EXACT_LOSS_COUNT + 1 and len(writer.saved_ranges) <= EXACT_LOSS_COUNT + 2
+        await settle_runs(cluster, operator)
+        assert [loss.reason for loss in cluster.read_table(LOSSES).values()] == [GapReason.FRONTEND_DOWN] * fault_count
+
+    with patch.multiple("runctl.log.writer", MAX_EXTENT_COUNT=MAX_EXTENT_COUNT, EXACT_LOSS_COUNT=EXACT_LOSS_COUNT):
+        run_script(play_script, is_tolerated=False)

@@ -19,6 +19,7 @@ from runctl.model.ticks import (
     MIN_TICK,
     Tick,
     TickRange,
+    TickSet,
     clip_ranges,
     count_ticks,
     merge_ranges,
@@ -29,6 +30,9 @@ from runctl.protocol.storage import Priority
 # Each change of writer or copyset starts an extent, and every report carries all of them. While the final tick stands
 # still, they would grow until the reports use all CPU time. A fence finds the data of those that are forgotten (F5).
 MAX_EXTENT_COUNT = 500
+# Losses would grow likewise, but nothing else knows their reasons. So only this many of the latest are exact, and an
+# earlier one may span saved ticks. Its reason applies to the ticks for which a fence finds no data.
+EXACT_LOSS_COUNT = 500
 
 
 @dataclass(eq=False, slots=True)
@@ -58,7 +62,7 @@ class LogWriter:
         # Both include what other writers have reported. Extents may overlap, and the oldest may be forgotten.
         self.extents: list[Extent] = []
         self.losses: list[Gap] = []
-        # The ticks that are known to be saved, or that storage no longer admits.
+        # The ticks that are known to be saved, or left to the controller because they are refused or old.
         self.saved_ranges: list[TickRange] = []
         # The saved ticks that the controller last reported as unavailable, and those that are still to be saved again.
         self._unavailable_ranges: list[TickRange] = []
@@ -119,6 +123,27 @@ class LogWriter:
             self.saved_ranges = merge_ranges([*self.saved_ranges, *list_gap_ranges(stored)])
             losses = subtract_gaps(losses, stored)
         self.losses = merge_observed_losses([*self.losses, *losses])
+        if len(self.losses) > EXACT_LOSS_COUNT:
+            self._join_old_losses()
+
+    def _join_old_losses(self) -> None:
+        """Join the old losses that have one reason and only saved ticks between them, and leave them to the controller.
+
+        Another writer may have reported the loss of ticks that this one has queued, so those are not given up.
+        """
+        old_losses, joined = self.losses[:-EXACT_LOSS_COUNT], self.losses[:1]
+        settled_ranges = subtract_ranges(list_gap_ranges(old_losses), self.list_queued_ranges())
+        self.saved_ranges = merge_ranges([*self.saved_ranges, *settled_ranges])
+        saved_ticks = TickSet(self.saved_ranges)
+        for loss in old_losses[1:]:
+            previous = joined[-1]
+            if loss.reason is previous.reason and not saved_ticks.list_missing_ranges(
+                previous.end_tick, loss.start_tick
+            ):
+                joined[-1] = replace(previous, end_tick=loss.end_tick)
+            else:
+                joined.append(loss)
+        self.losses = [*joined, *self.losses[-EXACT_LOSS_COUNT:]]
 
     def queue_chunks(self, chunks: list[Chunk], priority: Priority, claim_time: float = 0.0) -> None:
         """Queue the unsaved parts of the consecutive data `chunks`."""

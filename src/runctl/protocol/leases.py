@@ -73,7 +73,7 @@ class StreamProgress(Struct, array_like=True, gc=False):
     stream: Stream
     # Only the latest MAX_EXTENT_COUNT.
     extents: list[Extent]
-    # Requested ticks that can no longer be read, with the observed reason.
+    # Requested ticks that can no longer be read, with the observed reason. Only the latest EXACT_LOSS_COUNT are exact.
     losses: list[Gap]
     # The ticks that the writer holds in memory and has not saved yet.
     queued: list[TickRange]

@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.log.writer import LogWriter
+from runctl.log.writer import EXACT_LOSS_COUNT, LogWriter
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import subtract_ranges
 from runctl.protocol.storage import Priority
@@ -85,3 +85,21 @@ def test_overrun_from_a_writer_that_missed_the_cause_does_not_replace_it():
     writer.add_losses([Gap(4, 8, GapReason.FRONTEND_DOWN)])
     writer.add_peer_progress([], [Gap(4, 6, GapReason.RING_OVERRUN)])
     assert writer.losses == [Gap(4, 8, GapReason.FRONTEND_DOWN)]
+
+
+def test_old_losses_are_joined_only_with_one_reason_and_across_saved_ticks():
+    writer, reasons = create_writer((4, 5)), [GapReason.FRONTEND_DOWN] * 4 + [GapReason.STORAGE_FULL] * 2
+    old_losses = [Gap(2 * index, 2 * index + 1, reason) for index, reason in enumerate(reasons)]
+    exact_losses = [Gap(tick, tick + 1, GapReason.FRONTEND_DOWN) for tick in range(12, 12 + 2 * EXACT_LOSS_COUNT, 2)]
+    extents = [
+        build_extent(loss.end_tick, loss.end_tick + 1) for loss in old_losses + exact_losses if loss.end_tick != 3
+    ]
+    writer.add_peer_progress(extents, old_losses + exact_losses)
+    assert writer.losses == [
+        Gap(0, 3, GapReason.FRONTEND_DOWN),
+        Gap(4, 7, GapReason.FRONTEND_DOWN),
+        Gap(8, 11, GapReason.STORAGE_FULL),
+        *exact_losses,
+    ]
+    writer.set_lease(writer.lease, 0)
+    assert (writer.list_queued_ranges(), writer.list_unsaved_ranges([(0, 20)])) == ([(4, 5)], [(3, 4)])

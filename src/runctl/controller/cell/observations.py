@@ -19,6 +19,7 @@ from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.clock import DetectorClock
+from runctl.log.writer import EXACT_LOSS_COUNT
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges
 from runctl.model.identifiers import SlotId
 from runctl.model.outcomes import OVERRUN_HORIZON_S, STALL_TIMEOUT_S, OutcomeTracker, SlotObservation
@@ -156,7 +157,7 @@ class SlotObserver:
                 continue
             unsaved = intersect_ranges(unsaved, request.timely_ranges)
             # A loss counts from when a writer observes it, which can be a ring's depth before its commit.
-            if losses := self._progress.losses[slot.slot, stream]:
+            if losses := self._progress.losses[slot.slot, stream][-EXACT_LOSS_COUNT:]:
                 for tick_range in intersect_ranges(unsaved, lost := list_gap_ranges(losses)):
                     self._tracker.record_loss(slot.slot, Gap(*tick_range, GapReason.RING_OVERRUN))
                 unsaved = subtract_ranges(unsaved, lost)
