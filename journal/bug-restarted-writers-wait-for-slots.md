@@ -1,33 +1,56 @@
 # Restarted writers waited for their slots
 
-This is fixed only in part.
-
 **Found by** the [promise check](promise-check.md) on `lab`, as finding 35.
 
 **Symptom.** After a rack's loss without a control plane, every writer was killed as the control plane returned. Slots resumed after 12 s, and 266 slot-seconds were lost as `no_capacity`.
+If the control plane stayed down, the slots never resumed. `lab` was not rerun after the fixes.
 
-**Cause.** Restarted processes register one after another, so most slots first find no capacity and lose their owner. The slots that go before all other work were taken
-from the owners' lists, which omitted exactly those. They waited behind the routine checks of slots that were already saving. On virtual time, with 128 slots and 8 ms for each of the controller's
-work items, 21 slots still had no writer after 13 s, and 92 slot-seconds were lost with the same reason.
+## Without a controller
 
-**Fix.** A slot without an owner is endangered too, while a cabled process that has just returned has capacity. The same case now loses 7.5 slot-seconds, and at 6 ms nothing.
-The simulation charges by the item, so it overstates the gain. `lab` was not rerun.
+**Cause.** A lease names one incarnation of a process, and only a controller could grant another.
 
-**Still open.** At 6 ms, one of four further seeds lost 0.8 slot-seconds. The busy controller does not place the slots in the order of their unsaved age: one that had
-waited for 8 s came 2 s after some that had hardly waited. No fix was tried.
+| Design | Outcome |
+|---|---|
+| The new process uses its predecessor's epoch | Rejected. Two incarnations would write under one epoch, against P2, and data that crashes a writer would do so in a loop. |
+| Reserved epochs, with a record of the used ones on the writer's disk | A prototype. A disk that is rolled back uses an epoch twice. |
+| Reserved epochs, granted by a majority of the nodeset | Chosen. The writer's disk holds only a hint, and needs no sync. |
+| [Proxies](bug-slow-writers-without-control-plane.md) | They need a live writer. |
 
-If the control plane stays down, a restarted writer gets no lease. Two designs were examined:
+**Fix.** Each lease reserves three epochs, and [a restarted writer claims one](../docs/architecture.md#a-restart-without-a-controller) from the storage nodes (`readout/succession.py`).
+Their grants need no disk, for the same reason as fences: a node that has restarted is no longer the one that the lease lists. A copyset's grants would not suffice, because two copysets need not share a node.
 
-- It could resume its predecessor's leases. Two incarnations would then write under one epoch, against P2, and data that crashes a writer would do so in a loop without anyone to isolate it.
-- Each lease could reserve epochs for its successors. That keeps P2 and bounds such a loop. A prototype reserved three, kept the assignment and the schedule across a restart, and resumed after 1 s
-  without a controller. On virtual time it lost nothing when all writers restarted during a pause of the control plane, or without a quorum. It still failed the expected failure's case, in which the
-  outage and the restart come at the start of a run, probably because no writer had that run's schedule yet.
+The answers also list what the nodes hold. Without that, the writer would read the whole ring again before its unsaved ticks, and would report all that its predecessor had saved as lost.
+Ticks with only one visible copy are read again while the ring has them, and are otherwise left to the fence.
 
-The prototype was not finished. It changes every epoch that users see, to 1, 5, 9 and so on. It also needs a new field in each lease, because stored leases reserve nothing, a durable record of the used
-epochs on each readout server, the schedule from the agent, and matching changes of the audit. It is the design to build.
+Two things failed on the way:
 
-[Proxies](bug-slow-writers-without-control-plane.md) do not help, because they need a live writer.
+- The first version wrote its file at most every 0.25 s, with a sync. A restart just after a grant then found no lease. It is now written at once, without a sync.
+- The expected failure paused the control plane before any writer had the run's schedule, which a real `run start` waits for. It lost data without any restart, and so it had also failed the prototype.
 
-**Test.** `tests/simulation/test_writer_restarts.py`, which has both expected failures.
+**Test.** `tests/simulation/test_lease_succession.py`, the seeds' mixture `succession`, and `test_writers_that_restart_twice_after_a_rack_is_lost_without_a_control_plane_lose_nothing` on `small`.
+The simulation's oracle now checks at each acknowledgement that an epoch has one incarnation.
 
-**Cost.** While slots lack an owner, each check scans the cell's slots and readout processes; not measured.
+**Cost.** A slot's epochs are 1, 5, 9 and so on. The 1,000 epochs that a recovery skips cover 250 leases. Data that crashes its writer can do so three more times in an outage.
+A slot still waits after a fourth restart in one outage, or if half of its nodeset is unreachable or has restarted.
+
+## With a busy controller
+
+The simulation has 128 slots, and charges 6 ms for each of the controller's work items. Its writers reserve no epochs, so they depend on the controller.
+
+| Cause | Fix |
+|---|---|
+| The slots that go before all other work were taken from the owners' lists, which omit those without an owner. At 8 ms, 92 slot-seconds were lost. | Such a slot is endangered too, while a cabled process that has just returned has capacity. That left 7.5 at 8 ms. |
+| A process was charged for its predecessor's slots until each had had its turn. So slots found no capacity 4 s after every process had returned, and needed a second commit. | A change of a process updates the charges of all its slots at once. |
+| Endangered slots went by the time of their last check, and competed for capacity with the headroom of their last report, however old. | Both use the reported headroom minus the report's age. |
+
+The second was the cause of the remaining losses. The order had been suspected, but there all slots had waited about equally long. With a polling client and 12 seeds:
+
+| Code | Longest that a tick waited | Seeds with a loss |
+|---|---|---|
+| With the first fix | 7.2 to 10.1 s | 2 |
+| With the second too | 5.6 to 6.9 s | 0 |
+| With all three |  |
+
+**Test.** `tests/simulation/test_writer_restarts.py`.
+
+**Cost.** While slots lack an owner, each check scans the cell's slots and readout processes. Each change of a process visits its slots. Neither was measured.

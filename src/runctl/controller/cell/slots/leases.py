@@ -109,7 +109,7 @@ class LeaseReconciler:
         self._has_term_ended = False
         # They are not steady, so a timer queues them again.
         self._watched_slots: set[SlotId] = set()
-        self._endangered_check_times: defaultdict[SlotId, float] = defaultdict(float)
+        self._endangered_check_times: dict[SlotId, float] = {}
         # Their lease changes wait for a commit of their logs.
         self._blocked_slots: set[SlotId] = set()
         # They lack an owner or a reserved standby, or could not be planned. They are retried when capacity changes.
@@ -208,21 +208,31 @@ class LeaseReconciler:
             await asyncio.sleep(self._membership.timing.eviction_timeout_s)
 
     def _reconcile_endangered_slots(self, _key: None) -> None:
-        """Stalled slots go first, and then those that have waited longest. One item lets them share a commit."""
+        """Stalled slots go first, and then those that are behind. One item lets them share a commit."""
         # Without most writers' reports, most slots only seem to be stalled.
         if self._view is ControllerView.INCOMPLETE:
             self._work.has_endangered_slots = True
             return
         groups, check_times = self._writers.list_endangered_slots(), self._endangered_check_times
-        slots = [slot for group in groups for slot in sorted(group, key=check_times.__getitem__)][:MAX_ENDANGERED_COUNT]
+        self._endangered_check_times = {slot: check_times.get(slot, 0.0) for group in groups for slot in group}
+        slots = [slot for group in groups for slot in sorted(group, key=self._rank_slot)][:MAX_ENDANGERED_COUNT]
         self._work.has_endangered_slots = bool(slots or self.unserved_slots)
         for slot in slots:
-            check_times[slot] = self._clock.time
+            self._endangered_check_times[slot] = self._clock.time
             self._reconcile_slot(slot)
         if unplaced_slots := [slot for slot in slots if slot in self._planner.unplaced_loads]:
             self._place_owners(None)
             for slot in unplaced_slots:
                 self._reconcile_slot(slot)
+
+    def _rank_slot(self, slot: SlotId) -> tuple[float, float]:
+        """Endangered slots take turns, and each round starts with the least ring headroom.
+
+        A slot that found no capacity has not had its turn at a process that has arrived since.
+        """
+        check_time = self._endangered_check_times[slot]
+        is_check_outdated = check_time < self._arrival_time and self._get_expected_record(slot).owner is None
+        return 0.0 if is_check_outdated else check_time, self._progress.estimate_headroom(slot)
 
     def _get_check_interval(self) -> float:
         return self._membership.timing.progress_interval_s / 2
@@ -271,8 +281,12 @@ class LeaseReconciler:
             # The arrival of a borrowed process is no sign that the cell's own are starting.
             if not self._membership.is_foreign(member.node):
                 self._arrival_time = self._clock.time
+            planner = self.get_planner()
             if not member.is_reachable:
-                self.get_planner().capacity.refresh_process(member)
+                planner.capacity.refresh_process(member)
+            # Until its predecessor's slots have had their turn, a restarted process would otherwise seem to be full.
+            for slot in sorted(self._table.slots_by_node[member.node.name]):
+                planner.account_record(self._get_expected_record(slot))
             self._queue_slots(self._table.slots_by_node[member.node.name])
 
     def _handle_record_change(self, old: SlotRecord, new: SlotRecord) -> None:
@@ -357,8 +371,8 @@ class LeaseReconciler:
         self._queue_slots(slots, WorkPriority.NODESETS)
 
     def _place_owners(self, _key: None) -> None:
-        planner, reports = self.get_planner(), self._progress.reports
-        headrooms_s = {slot: reports[slot].ring_headroom_s for slot in planner.unplaced_loads if slot in reports}
+        planner = self.get_planner()
+        headrooms_s = {slot: self._progress.estimate_headroom(slot) for slot in planner.unplaced_loads}
         self._waiting_slots.update(planner.unplaced_loads)
         self._set_targets(planner.place_owners(headrooms_s))
 

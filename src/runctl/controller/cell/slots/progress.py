@@ -162,6 +162,12 @@ class ProgressTable:
         is_connecting = is_recent and progress.state is CaptureState.STORAGE_UNREACHABLE
         return CaptureState.RECOVERING if is_connecting else progress.state
 
+    def estimate_headroom(self, slot: SlotId) -> float:
+        """Return the ring headroom that `slot` has if nothing was saved since its latest report, or 0 without one."""
+        if slot not in self.reports:
+            return 0.0
+        return max(0.0, self.reports[slot].ring_headroom_s - (self._clock.time - self.report_times[slot]))
+
     def handle_report(self, _: Connection, message: ReportProgress) -> asyncio.Future[ProgressReceipt]:
         """A writer awaits the reply before it sends another report, so a controller that is behind gets fewer."""
         report = QueuedReport(message, self._clock.time, asyncio.get_running_loop().create_future())
