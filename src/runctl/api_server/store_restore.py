@@ -38,6 +38,7 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.coverage import iterate_logs
 from runctl.runs.live_time_records import LIVE_TIME
 from runctl.runs.restoration import (
+    RESTORE_EVIDENCE,
     SKIPPED_NUMBER_COUNT,
     build_registry_version_put,
     completes_record,
@@ -190,8 +191,7 @@ def _plan_recovery(
     if oldest is None:
         return {}
     rebuild_tick = min(oldest.start_tick, REBUILD.decode(rebuild.value) if rebuild.value else MAX_TICK)
-    evidence = "it lacked runs or dumps of a backup"
-    return {RECOVERY.prefix: RECOVERY.encode(evidence), REBUILD.prefix: REBUILD.encode(rebuild_tick)}
+    return {RECOVERY.prefix: RECOVERY.encode(RESTORE_EVIDENCE), REBUILD.prefix: REBUILD.encode(rebuild_tick)}
 
 
 def _plan_archive_rebuild(

@@ -21,6 +21,8 @@ from runctl.runs.tables import REGISTRY_VERSION
 SKIPPED_NUMBER_COUNT = 10
 # No daemon keeps the IDs of queued runs, so many more of these are skipped.
 SKIPPED_QUEUE_NUMBER_COUNT = 1000
+# The value of RECOVERY with which a restore requests a recovery. The store has not gone back in time then.
+RESTORE_EVIDENCE = "it lacked runs or dumps of a backup"
 LOST_END_REASON = "record lost with the store"
 
 

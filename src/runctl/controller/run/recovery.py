@@ -36,6 +36,7 @@ from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
 from runctl.protocol.store_members import AgentsSkipped, SkipAbsentAgents
 from runctl.runs.change import ControlChange
 from runctl.runs.restoration import (
+    RESTORE_EVIDENCE,
     build_registry_version_put,
     completes_record,
     compute_rebuild_tick,
@@ -176,8 +177,7 @@ class RunStateRecovery:
             logger.warning("cannot read the registry of the older store: %s", error)
             return False
         if not self._cell_orders.values:
-            # A node that the older store declares lost may have been readmitted since.
-            puts[DIRECTIVES.prefix] = DIRECTIVES.encode(replace(self._store.directives, lost_nodes=()))
+            puts |= self._build_directive_puts(evidence)
         puts |= {CELL_RECOVERIES.build_key(cell): CELL_RECOVERIES.encode(evidence) for cell in change.spec.cell_ids}
         puts[REBUILD.prefix] = REBUILD.encode(compute_rebuild_tick(stored, mirror.get_view(REBUILD).get()))
         if change.spec.list_nodes(NodeKind.ARCHIVER):
@@ -195,6 +195,18 @@ class RunStateRecovery:
         outcome = (await self._store.commit(transaction)).outcome
         logger.info("the commit that restores the control record has outcome=%s", outcome.name)
         return outcome is Outcome.APPLIED
+
+    def _build_directive_puts(self, evidence: str) -> dict[str, bytes]:
+        """A node that the older store declares lost may have been readmitted since, and a drain may have ended.
+
+        Other servers may since have been drained and switched off, so an ended drain could leave slots without room.
+        """
+        directives, puts = replace(self._store.directives, lost_nodes=()), {}
+        if (servers := (*directives.draining_servers, *directives.pending_drains)) and evidence != RESTORE_EVIDENCE:
+            directives = directives.remove_drains(servers)
+            message = f"etcd is older than the cluster, so the drains of {format_names(sorted(servers))} are cancelled"
+            puts = self._store.build_event_put("drains_cancelled", message, servers=servers)
+        return puts | {DIRECTIVES.prefix: DIRECTIVES.encode(directives)}
 
     def _build_spec_puts(self, spec: ClusterSpec) -> dict[str, bytes]:
         """Agents ignore a generation below theirs, so a spec that may be outdated gets a new one."""
