@@ -39,6 +39,10 @@ async def test_recovery_lists_only_the_replacements_of_a_withdrawn_file(delay_s)
             view.report, view.is_current = surface.views[2].report, True
     for file in REPLACEMENTS:
         add_copies(surface, file)
+    if delay_s != ABSENCE_TOLERANCE_S:
+        # The withdrawn file must not be listed even until the duplicates are removed.
+        await surface.reconciler.reconcile_copies()
+        assert await surface.read_stored_files() == REPLACEMENTS
     for _ in range(2):
         await recovery.reconcile_catalogue()
         assert await surface.read_stored_files() == REPLACEMENTS
