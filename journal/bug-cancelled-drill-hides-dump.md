@@ -14,4 +14,6 @@ earlier schedule. So it now keeps only the latest schedule's windows, apart from
 **Test:** `test_cancelled_drill_that_was_extended_ends_and_hides_no_later_dump`, and
 `test_a_drill_whose_cancellation_was_missed_ends_with_the_next_schedule` in `tests/unit/agent/test_dumps.py`.
 
+**Without the fix:** The test of the missed cancellation in `test_dumps.py` fails if the windows of earlier schedules are kept.
+
 **Cost:** Such a drill's `dump_end` comes when the drill is settled, which is a little after its cancellation.

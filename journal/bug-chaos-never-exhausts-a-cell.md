@@ -18,6 +18,10 @@ resumed within 0.5 s of each of the 14 faults that hid progress.
 
 **Test:** `tests/unit/sim/test_chaos_rules.py`, and the defects of `resume_times` in `tests/promise_check/test_checks.py`.
 
+**Without the fix:** The tests fail with the earlier rules for exhaustion, the share of total outages, other cells' outages and resume times. Nothing
+failed without the check of epochs across pages, the minimum backfill, a paused process's memory or the cells' terms. Each now has a test that does:
+`test_checks.py`, `test_backfill_step.py`, `test_paused_memory.py` and `test_noise_terms.py`.
+
 **Cost:** Twice as many outages in a chaos trial.
 
 ## Random faults still seldom exhaust a cell

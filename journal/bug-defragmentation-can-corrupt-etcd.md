@@ -13,4 +13,6 @@ leader's fragmented file. Never defragmenting was rejected, because a store that
 It times out without the fix. Its first version failed in 2 of 3 runs on one core, and once in CI: it took the monitor's statuses from
 before the writes for shrunk databases. It now counts only statuses at or after the last write's revision.
 
+**Without the fix.** The test fails if a faulty release is defragmented online.
+
 **Cost.** The member is also away for one start of etcd, at most once per 30 s. Without either tool, the supervisor logs a warning and no database shrinks.

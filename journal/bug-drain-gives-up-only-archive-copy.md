@@ -21,5 +21,8 @@ A summary must now be as new as the drain.
 
 **Test.** `tests/unit/controller/test_archive_drain.py`, `tests/unit/controller/test_drain_evidence.py`, `tests/cluster/archive/test_archiver_removal.py`.
 
+**Without the fix.** Each test of `test_drain_evidence.py` fails without its condition: the summary's revision, the rebuild and the controller's
+loaded state.
+
 **Cost.** An archiver that was drained and switched off before a change of run controller shows as `down` instead of `off`, and
 must return or be declared lost before its removal. A drain also waits for the copy of an untrimmed file, if another archiver has room.

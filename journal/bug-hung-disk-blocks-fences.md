@@ -12,4 +12,7 @@ still holds every tick that it acknowledges. Marking the disk as failed was reje
 **Test.** `test_lease_is_fenced_although_one_disk_hangs_and_another_node_has_restarted` in `tests/simulation/test_slow_disks.py`, and
 `test_hung_append_that_a_fence_omits_is_never_acknowledged` in `tests/unit/storage/test_fencing.py`.
 
+**Without the fix.** The test in `tests/unit/storage/test_fencing.py` fails without the fence's timeout, and without the second check of the omitted
+append.
+
 **Cost.** An append of a retired epoch that takes over 20 s is refused.

@@ -14,4 +14,7 @@ A file whose copies are merely unreadable raises `archive_copy_unreadable`, whic
 
 **Test.** The first four of `tests/unit/archive/test_scrub.py`.
 
+**Without the fix.** `test_file_with_an_unreadable_copy_is_not_called_lost` fails if health ignores the read error. Nothing failed if the archiver
+omitted that error, so `test_report_distinguishes_an_unreadable_copy_from_a_damaged_one` was added, which does.
+
 **Cost.** Each start reads the damaged copies once. It was not measured. A reported copy has the new field `read_error`.

@@ -10,4 +10,6 @@
 
 **Test:** The cases with `muted_sources` in `tests/unit/controller/test_trigger_readiness.py`.
 
+**Without the fix:** The case with a muted replica fails if the mute is not judged.
+
 **Cost:** None.

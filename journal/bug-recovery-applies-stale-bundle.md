@@ -28,5 +28,7 @@ It is now `configuration_missing`.
 **Test.** `tests/simulation/test_wiped_store.py::test_controllers_with_an_old_bundle_recover_the_spec_of_the_agents`, and
 `test_minority_spec.py` in `tests/simulation` and `tests/cluster/store`.
 
+**Without the fix.** Both cases of `tests/cluster/store/test_minority_spec.py` fail if the recovery does not wait for a minority of silent agents.
+
 **Cost.** One new daemon request, and one round trip to each agent per recovery (not measured). If a generation has been seen, no
 running agent has it, and a server is down, the recovery waits for that server or for an operator. After a blackout nothing is captured meanwhile.

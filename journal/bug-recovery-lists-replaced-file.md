@@ -17,4 +17,7 @@ The release record now says so (`was_duplicate`), and any other release of a new
 
 **Test.** `tests/unit/controller/test_archive_recovery_order.py`.
 
+**Without the fix.** The test fails if unknown files are catalogued oldest first, and if missing inventories are not awaited. The later removal of
+duplicates had hidden the missing wait, so the test also checks the catalogue before that step.
+
 **Cost.** With a silent archiver, a recovery lists files up to 10 s later. Release records and polls have one new optional field each.

@@ -24,6 +24,8 @@ command, removes the cause and repeats it; loses the reply; delays the first att
 `tests/unit/controller/test_planned_release.py` covers the controller. Three older tests required an unchanged etcd
 revision after a refusal, and now require that no key changed except the stored result.
 
+**Without the fix:** `test_planned_release.py` fails if the controller does not check that the command is unfinished.
+
 **Cost:** A refusal is one etcd write, and counts towards the 50,000 results. A release selects its files twice and
 needs two more writes; its time was not measured. Command records and four daemon messages have new fields with
 defaults. A client of 0.3.0 sends no ID with `release`, so it keeps the bug until it is upgraded, and an API server of

@@ -11,4 +11,6 @@ the dumps' stream need `--force`. Unlike [a stop](bug-stop-inside-isolated-dump.
 
 **Test.** The last test of `tests/unit/controller/test_archive_overlaps.py`, and `test_silent_alert_holders.py`.
 
+**Without the fix.** `test_nothing_is_released_while_an_alert_is_not_recorded`, of the earlier fix, fails if a release ignores unrecorded alerts.
+
 **Cost.** A release queries those agents twice, for up to 1 s each time. In such an outage the refusal also applies to files that are older than the outage.

@@ -23,4 +23,7 @@ It is now dropped with the acceptance.
 `test_restarted_agent_that_missed_the_cancellation_of_a_drill_hides_no_later_dump` in `tests/cluster/processes/test_dump_events.py`, and
 the last four tests of `tests/unit/agent/test_dumps.py`.
 
+**Without the fix:** `test_dumps.py` fails if held alerts are not restored, if a cancelled drill is, if the schedule's version is ignored, and if a
+replaced acceptance is kept. It passed without the monitors' alert, so it now has a restart without an alert file, which fails then.
+
 **Cost:** Two optional fields in the messages between an agent and its monitors.

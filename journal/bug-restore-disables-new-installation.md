@@ -11,4 +11,6 @@ server at its address, and passes `apply`'s checks of unsafe changes. The messag
 
 **Test.** `test_configuration_of_other_control_servers_is_not_restored` in `tests/unit/api/test_restored_history.py`.
 
+**Without the fix.** Both cases fail if the backup's configuration is not checked.
+
 **Cost.** After such an `apply`, the backup's configuration history is not restored beyond the current generation.

@@ -17,5 +17,8 @@ in the inventory. The copy counts at once if its modification time is the verifi
 
 **Test.** `test_vanished_copy_is_checked_when_it_returns` and the two after it, in `tests/unit/archive/test_scrub.py`.
 
+**Without the fix.** The tests fail if the controller names no missing file, if the archiver restores no manifest, and if a vanished damaged copy
+keeps its modification time.
+
 **Cost.** One directory listing per pass of the watch, and one read of each staged file at a start; neither was measured. The manifest of a file
 that never returns stays on the disk.

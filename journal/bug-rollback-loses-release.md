@@ -12,4 +12,7 @@ because an operator may have put it back.
 
 **Test.** `tests/cluster/store/test_archive_recovery.py::test_rollback_confuses_no_released_stored_and_lost_run`.
 
+**Without the fix.** If the release logs are not read, the case with destroyed files fails at "a released file is listed as lost", and the case with
+intact files never becomes healthy. Omitting only the repeated release fails neither, because the released ranges then withdraw the file.
+
 **Cost.** The release logs stay in the run controller's memory for the rest of that term (not measured).

@@ -16,4 +16,6 @@ release](bug-refused-command-applies-later.md).
 `tests/unit/api/test_every_command.py`, and `test_move_drain_and_rolling_restart_cover_both_cells` in
 `tests/cluster/cells/test_operations.py`.
 
+**Without the fix:** Without the cells' check before the command is recorded, the cluster test gets a failure instead of the refusal.
+
 **Cost:** One more call to each cell for a move or rebalance; its time was not measured.

@@ -15,4 +15,7 @@ spec from before the change, while all others are down, can still confirm the ol
 
 **Test.** `tests/cluster/store/test_outdated_bundle.py`.
 
+**Without the fix.** The cut-off case passed without the confirmation of the members: it matched a log line from before the wipe, and ended the
+partition too early. It now reads only later lines, requires that the member waits, and fails without the fix.
+
 **Cost.** An agent's first start takes up to 1 s longer if another server does not answer (not measured).

@@ -9,4 +9,6 @@ compressed, because transitions wait for it. The file of an earlier release is r
 
 **Test.** `test_witness_file_replaces_that_of_an_earlier_release_and_is_ignored_if_damaged` in `tests/unit/etcd/test_format.py`.
 
+**Without the fix.** The test fails if the file is read without its checksum: the damaged run number is loaded.
+
 **Cost.** A new file name, and one CRC per write (not measured).

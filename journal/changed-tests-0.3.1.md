@@ -7,7 +7,7 @@ The verdicts come from reading. Of the files that only gained lines, it read tho
 |---|---|---|
 | `simulation/test_loss_reasons.py` | Disables proxies in six cases | **Weaker, restored.** `test_partition_loss_reasons.py` runs all six with proxies. Four keep their reason, and two must lose nothing. |
 | `cluster/api/test_move_retries.py` | A retry gets the first refusal | Replaced, as strict. It still checks the epoch, and `test_lost_move_events.py` requires the former refusal from the controller. |
-| `cluster/archive/test_reading.py` | Repeats an alert until it has a number | Was wrong: a slow etcd gives no number. The export's assertions are unchanged. |
+| `cluster/archive/test_reading.py` | Waits for the dump's number | Was wrong: a slow etcd gives no number. The export's assertions are unchanged. |
 | `cluster/cells/test_failures.py` | Two bodies became helpers | As strict |
 | `console/test_outcomes.py` | A loss has its own badge | Stricter |
 | `promise_check/run_checks.py` | `next` is refused while a pause waits | Replaced, as strict. It accepted a dropped pause, and now requires the refusal. |
@@ -41,7 +41,7 @@ The verdicts come from reading. Of the files that only gained lines, it read tho
 
 A second such model read the later changes. `unit/controller/test_archive_copies.py` is as strict. In `cluster/store/test_archive_recovery.py`,
 a destroyed file whose manifest survives was wrongly expected to end as `healthy` by itself. That case now releases the file first, and a
-case without manifests keeps the old expectation. The assertions are unchanged. The first case does not check which files it releases.
+case without manifests keeps the old expectation. The assertions are unchanged. The first case releases no file of the released run.
 
 ## The last changes
 
@@ -58,7 +58,7 @@ Files that the table omits only gained cases or stubs, or lost an `xfail` mark.
 | `unit/controller/test_archive_overlaps.py` | Marks the file as trimmed again | As strict. The fixture's commit had undone the trim. |
 | `unit/controller/test_archive_known_issues.py`, `unit/api/test_restore_known_issues.py` | Moved | Stricter, and the same |
 | `cluster/store/test_archive_recovery.py` | `verify` must answer 503 in a recovery; a returned dump has its original losses | Replaced, as strict, and stricter |
-| Cluster tests that send an alert | Wait for the dump's number | Were wrong: a slow etcd gives none. Unit tests still require it in the reply. |
+| Cluster tests that send an alert | Wait for the dump's number | Were wrong: a slow etcd gives none. **The replacement was weaker, and is restored:** a reply may lack the number only after the server's 1.5 s. |
 | `cluster/processes/test_reboot.py`, `test_run_state.py`, `unit/api/test_repeated_transitions.py`, `promise_check/`, `sim/linearizability/` | A failure is no refusal | As strict. Status 502 needs the same justification as 409. |
 | `cluster/cells/test_failures.py` | Colocates the controllers during the run | Stricter: no slot may move then either. |
 | `sim/bench/load.py` | The pollers time `degraded` | Was wrong: it did not ask until the alert had returned. The limit is the same. |
@@ -66,8 +66,8 @@ Files that the table omits only gained cases or stubs, or lost an `xfail` mark.
 | `simulation/test_proxies.py` | The fault waits until the writers have the run | Was wrong: `run start` would not yet have confirmed the run. The assertions are the same. |
 | `simulation/test_loan_forecasts.py` | Uneven rates: nothing is borrowed in the first second | Was wrong: a second loan for failures that are detected later is correct. One loan must still fit all slots. |
 | `simulation/test_move_results.py` | A repeated rebalance returns its first result | Replaced, as strict. Another case keeps the refusal. |
-| `unit/agent/test_dumps.py` | An adopted dump outlasts an empty schedule only with its held alert | Was wrong for a cancelled drill. `test_dump_events.py` covers a lost alert file, but not under a monitor of 0.3.0, which keeps no alert. |
-| `cluster/store/test_archive_recovery.py` | The rollback waits until the storage nodes have trimmed | Was wrong: it required the loss of ticks that the nodes could still hold. The assertions are the same, but the second before the trim is no longer sampled. |
+| `unit/agent/test_dumps.py` | An adopted dump outlasts an empty schedule only with its held alert | Was wrong: a cancelled drill gives the same input, and must end. **The replacement was weaker, and is restored:** the old assertions now run on an agent that restarts without an alert file. Under a monitor of 0.3.0, which keeps no alert, the two cases cannot be told apart. |
+| `cluster/store/test_archive_recovery.py` | The rollback waits until the storage nodes have trimmed | Was wrong: it required the loss of ticks that the nodes could still hold. **The replacement was weaker, and is restored:** two new cases roll back to disks from before the trim, and require every fragment. |
 
 Each of the ten expected failures in `unit/` and `simulation/` was run, and fails at the assertion that its reason describes. The three in `cluster/` were only read, and match their reasons.
 
@@ -75,21 +75,61 @@ Each of the ten expected failures in `unit/` and `simulation/` was run, and fail
 
 | Test | Verdict |
 |---|---|
-| Two cells on 24 slots (9085350) | Restored: 752 slots, with the original limits and no expected failure. They fail on three or four cores, so each gets ten. |
+| Two cells on 24 slots (9085350) | Restored: 752 slots, with the original limits. They fail on three or four cores, so each gets ten. `cells/test_chaos.py` was an expected failure from 346e3f3b until the cause was fixed. |
 | The promise check's epochs (45c5025) | Restored for a follower that sends `min_epoch`. Without it they can decrease, which `test_follower_epochs.py` shows as an expected failure. |
 | Its earlier alert and resume times | Restored. A backfill is at least 0.5 s, and only combinations beyond the design are exempt from P5. |
 | `test_sharing.py` (99e6eda), `test_cold_start_clock.py` (7cd8e2e) | Restored, with the original capacity and assertion |
 | `test_repair.py` (56fdeed) | Was wrong, because it raced the repair. Its replacement blocks the repair, and requires both results. |
-| Chaos: exhausted cells, total outages, paused memory; `noise` | Restored. No trial has yet been checked for an exhausted cell. |
+| Chaos: exhausted cells, total outages, paused memory; `noise` | Restored. `cells/test_chaos.py` has a trial that exhausts a cell. |
 | Chaos: postponed moves, a paused process's files, added samples | The old rules were wrong: nobody can commit the move or close the files, and a short trial had no verdict. Added samples show little about leaks. |
 | `wait_for_moves` (8893c13) | Never weaker. That commit cut the limit from 10 s, and the extra second is a live owner's time to report. |
 | `test_slow_seeds.py`, the seeds with 300 slots (84bb88a) | Restored |
-| `test_idle_writers.py` (e073e5b) | **Weaker, for a reason:** 0.25 s instead of 0.35 s, at which a standby now helps by design. The delay no longer follows the constant that it tests. |
-| `test_overload_health.py` (bedec46) | **Slightly weaker, for a reason:** a starved controller reports no headroom. Such a status may be `healthy` if the last known headroom was at least 6 s. |
+| `test_idle_writers.py` (e073e5b) | Was wrong, and its replacement is as strict. At the restored 0.35 s, one of three seeds failed, because a standby helps at that age by design. The test uses 0.35 s again. With the former help delay of 0.5 s, only the owner may read. With today's, a standby may read only as a helper and only ticks older than 0.35 s. All nine late cases fail if the idle owner is not woken. |
+| `test_overload_health.py` (bedec46) | Was wrong, and its replacement is as strict. With the original text, seven of eight trials on three cores that another cluster shared failed on a null headroom. The three that were traced had a starved cell controller, for which null is the documented answer. No status is skipped now: one without a headroom counts with the lowest that is possible since the last known one. The test fails if such a status is `healthy`. On those shared cores, one of five trials saw a headroom below 0.5 s only after the first loss, which fails the unchanged assertion. |
+
+## Files that had no verdict by name
+
+A third independent model reviewer compared these with eb3f2df. It also removed the fixes of the tests that had never been seen to fail. Each bug's
+file has that result under "Without the fix".
+
+| File | Change | Verdict |
+|---|---|---|
+| `sim/bench/chaos/actions.py`, `promise_check/recorder.py`, `sim/linearizability/workload.py` | Accept status 502 | As strict. It was a refusal before, and needs the same justification. |
+| `sim/bench/chaos/resources.py` | Measures a paused process's memory | Stricter |
+| `sim/bench/chaos/tolerance.py` | A cell may be exhausted | Stricter |
+| `sim/bench/chaos/schedule.py` | `group-outage` is its own kind | Stricter. A seed draws other faults than before. |
+| `sim/bench/chaos/monitor.py`, `sim/bench/noise.py` | Fewer outages excuse a move, and the cells' terms count | Stricter |
+| `cluster/cells/conftest.py`, `support/cells.py` | Deleted, and the `two-cells` profile | Stricter: 752 slots |
+| `cluster/cells/test_operations.py` | A refused move across cells | Stricter |
+| `cluster/cells/test_chaos.py` | 752 slots, and a timeout of 500 s instead of 400 s | As strict as before 9085350, which had both |
+| `cluster/store/test_store_members.py` | New tests; sizes count only from the last write's revision | Stricter. An older status could end the wait before the database had grown. |
+| `cluster/upgrade/test_upgrade.py` | A sample of 0.3.0, and a restore | Stricter |
+| `cluster/upgrade/create_version_2_sample.py` | Waits longer, and names the sample by its version | As strict. It asserts nothing, and the old samples are unchanged. |
+| `promise_check/scenario.py` | Repeats a late backfill, and records save times | Stricter. A late attempt passed without a backfill. |
+| `promise_check/test_checks.py` | More defects | Stricter |
+| `simulation/agent.py` | Keeps synced run state, and serves its spec | As strict. The real agent does both. |
+| `simulation/scenario.py` | Four seeds in 1,000 have 300 slots | Stricter. Two have one cell, and two may have several. |
+| `cluster/archive/test_large_requests.py`, `test_late_lookback.py`, `test_retention.py`, `processes/test_live_time.py`, `runs/test_alert_delivery.py`, `test_commands.py`, `test_faults.py`, `storage/test_drain.py`, `store/test_older_store.py`, `test_hardware.py`, `support/run_checks.py` | Wait for the dump's number | **Weaker, restored.** They accepted any reply without a number. `send_checked_alert` accepts one only after 1.5 s. |
+| `simulation/test_outdated_loss_reasons.py` | An expected failure became a test with a writer | Was wrong, and is stricter. The old one gave the tracker no reply before the outage. The file is new in 0.3.1. |
+| `unit/controller/test_eviction.py` | A new test | As strict |
+| `simulation/test_followers.py`, `test_pending_reads.py`, `alert_path.py`, `support/memory_store.py`, `support/scheduling.py`, `unit/sdk/test_slot_follower.py`, `unit/controller/test_follower_lag.py`, `test_trigger_readiness.py` | Stubs, helpers and new cases | As strict |
+| `unit/api/test_alert_acknowledgement.py`, `test_run_commands.py`, `test_unavailable_cell.py`, `unit/etcd/test_format.py` | Imports and new tests | As strict |
+
+### Changes after 814e0808
+
+Files that the table omits only gained tests or stubs, or lost an `xfail` mark.
+
+| File | Change | Verdict |
+|---|---|---|
+| `sim/bench/chaos/descriptors.py` | An etcd member is exempt for three connections per client | Was wrong: a new leader gains them without a leak. As strict, because the client's count still has them. |
+| `simulation/test_move_results.py` | A controller is killed in a rebalance, instead of a prepared record | Stricter |
+| `unit/controller/test_archive_recovery_order.py` | Checked the catalogue only after the removal of duplicates | **Weaker, restored.** It passed without the wait for inventories. |
+| `unit/controller/test_damaged_release_records.py` | A record that nothing verifies lets no tick be trimmed | Stricter. The old expectation remains for the ranges that it claims. |
 
 ## Promises
 
-No promise in `docs/guarantees.md` became weaker. Its new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
+Commit 71c5452c weakened one promise in `docs/guarantees.md`: an alert got only the ticks that stay in the ring long enough to be read, instead of
+every tick that the rings still hold. That page's new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
 These statements in other pages are weaker than in 0.3.0:
 
 | Page | 0.3.0 | 0.3.1 |

@@ -19,5 +19,5 @@ Polling the front-ends every 0.5 s seemed harmless, because streams were probed 
 after two probes 0.5 s apart, and a probe that was due just after a poll slipped by a whole interval. Two tests of health between runs
 failed. Every second poll now carries the probes, and a process is not idle while it suspects a front-end.
 
-`tests/simulation/test_idle_writers.py` covers the three cases in the table. Its late alert was first 0.35 s late, and is now late by
-the help delay, after which the standby is right to take the ticks. `docs/performance.md` has the cores.
+`tests/simulation/test_idle_writers.py` covers the three cases in the table. Its late alert is 0.35 s late. The standby may then
+help, but must not take the owner for dead. `docs/performance.md` has the cores.
