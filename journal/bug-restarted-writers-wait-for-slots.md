@@ -49,7 +49,10 @@ The second was the cause of the remaining losses. The order had been suspected, 
 |---|---|---|
 | With the first fix | 7.2 to 10.1 s | 2 |
 | With the second too | 5.6 to 6.9 s | 0 |
-| With all three |  |
+| With all three | 6.0 to 7.5 s | 0 |
+
+The third fix therefore gains nothing here, and costs about 0.6 s for a reason that was not examined. It matters when ages differ: without it, a returning process
+went to the slots with the lowest IDs, and not to those that had waited 1.5 s longer.
 
 **Test.** `tests/simulation/test_writer_restarts.py`.
 
