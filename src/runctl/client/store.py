@@ -74,13 +74,20 @@ class StoreMethods(ClientBase):
 
 
 def _split_pages(values: dict[str, str]) -> Iterator[dict[str, str]]:
-    """A restore can end after any page, so the counters come first, and runs and dumps follow their losses and tags."""
+    """A restore can end after any page, so the counters come first, and runs and dumps follow their losses and tags.
+
+    The generations precede their files, because they can make the store renumber its own.
+    """
+    from runctl.etcd.shift_tables import CONFIGS
     from runctl.runs.tables import DUMPS, RUNS
 
-    record_prefixes = RUNS.prefix, DUMPS.prefix
+    def rank_key(key: str) -> tuple[bool, bool, bool, str]:
+        is_record = key.startswith((RUNS.prefix, DUMPS.prefix))
+        return not key.startswith(STATE_PREFIX), not key.startswith(CONFIGS.prefix), is_record, key
+
     page: dict[str, str] = {}
     page_bytes = 0
-    for key in sorted(values, key=lambda key: (not key.startswith(STATE_PREFIX), key.startswith(record_prefixes), key)):
+    for key in sorted(values, key=rank_key):
         byte_count = len((key + values[key]).encode())
         if len(page) == MAX_RESTORED_KEY_COUNT or page_bytes + byte_count > MAX_RESTORED_BYTES:
             yield page

@@ -75,6 +75,10 @@ class SlotCountChange(NamedTuple):
     previous_counts: dict[str, int]
 
 
+# The only change of a record that a recovery has written.
+RECOVERED_CONFIG_CHANGE = "recovered without its file; apply the file again"
+
+
 class ConfigRecord(Struct, frozen=True, kw_only=True):
     generation: int
     time: float

@@ -10,6 +10,7 @@ from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, Re
 from runctl.api_server.auth import ConfirmedExpert, Expert, Viewer
 from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.generation_conflicts import plan_renumbering
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.store_restore import decode_restored_values, plan_restore
 from runctl.api_server.token_registry import TokenRegistry
@@ -20,6 +21,7 @@ from runctl.etcd.format import FORMAT_VERSION
 from runctl.etcd.keys import ROOT_PREFIX
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.migration import migrate_backup
+from runctl.etcd.shift_tables import CONFIGS
 from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, StoreUnavailableError, compute_prefix_end
 from runctl.model.formats import UnsupportedFormatError, check_format_version
 from runctl.model.formatting import format_count
@@ -109,9 +111,16 @@ async def restore_keys(context: Context, principal: ConfirmedExpert, request: Re
     except (UnsupportedFormatError, ValueError) as error:
         raise BadInputError(str(error)) from error
     guard = context.get_service(StoreGuard)
+    configs = [record for table, record in records.values() if table is CONFIGS]
     for _ in range(MAX_ATTEMPT_COUNT):
         # Before the recovery, an open run is absent from the store, and would be added as one that has ended.
         await guard.verify_store()
+        renumbering = await plan_renumbering(context.store, configs, request.tick, principal.name)
+        if renumbering and not request.dry_run:
+            if (await guard.commit_verified(renumbering)).outcome is not Outcome.APPLIED:
+                continue
+            message = "raised this installation's configuration generations above those of a backup"
+            await context.record_event(principal.name, "generations_renumbered", message)
         transaction, key_count = await plan_restore(context.store, records, request.tick, context.spec)
         result = RestoreResult(restored_key_count=key_count)
         if request.dry_run or not transaction.puts:

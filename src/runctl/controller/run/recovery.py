@@ -23,7 +23,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import CELL_RECOVERIES, DIRECTIVES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
 from runctl.etcd.process_tables import RESTART
-from runctl.etcd.shift_tables import CONFIGS, ConfigRecord
+from runctl.etcd.shift_tables import CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
 from runctl.etcd.store import LIST_TIMEOUT_S, STORE_RETRY_INTERVAL_S, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import build_archive_rebuild
 from runctl.model.control import ControlRecord
@@ -219,7 +219,7 @@ class RunStateRecovery:
         if spec.generation < max(1, seen_generation):
             # With any higher number, it would also replace the next generation, which a server that is down may have.
             spec = replace(spec, generation=seen_generation + 1)
-        changes = ["recovered without its file; apply the file again"]
+        changes = [RECOVERED_CONFIG_CHANGE]
         record = ConfigRecord(
             generation=spec.generation, time=time.time(), operator=self._store.controller_name, changes=changes
         )

@@ -1,0 +1,74 @@
+"""A restore into an installation that has used the backup's configuration generations again."""
+
+import zlib
+
+import pytest
+from msgspec.structs import replace
+
+from runctl.client import store as store_client
+from runctl.etcd.backup import decode_backup, encode_backup
+from runctl.etcd.keys import SPEC
+from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
+from runctl.etcd.store import Transaction
+from runctl.model.control import ConfigChange, RunState
+from runctl.model.ticks import MAX_TICK
+from runctl.runs.tables import CONTROL, RUNS
+from tests.unit.api.test_restored_history import build_run, put_runs
+from tests.unit.api.test_store_backup import put_values, read_table
+
+
+def put_history(api, *texts, changes=()):
+    """Replace the history. Equal texts stand for the same `apply`."""
+    keys = [table.build_key(generation) for table in (CONFIGS, CONFIG_FILES) for generation in range(1, 10)]
+    api.run_coroutine(api.store.commit(Transaction({}, deletes=keys)))
+    [spec] = read_table(api, SPEC)
+    puts = {SPEC.prefix: SPEC.encode(replace(spec, generation=len(texts)))}
+    for generation, text in enumerate(texts, 1):
+        record = ConfigRecord(generation=generation, time=1.0, operator=text, changes=list(changes))
+        puts[CONFIGS.build_key(generation)] = CONFIGS.encode(record)
+        puts[CONFIG_FILES.build_key(generation)] = CONFIG_FILES.encode(zlib.compress(text.encode()))
+    put_values(api, puts)
+
+
+def read_history(api):
+    return [zlib.decompress(content).decode() for content in read_table(api, CONFIG_FILES)]
+
+
+def back_up_old_installation(api, path):
+    put_history(api, "old1", "old2", "old3")
+    put_runs(api, replace(build_run(2), config_generation=2))
+    api.client.back_up_store(path)
+    path.write_bytes(encode_backup(replace(decode_backup(path.read_bytes(), "the backup"), tick=250)))
+    api.run_coroutine(api.store.commit(Transaction({}, deletes=[RUNS.build_key(2)])))
+
+
+@pytest.mark.parametrize("page_size", [2, 1000])
+def test_every_run_names_its_own_configuration_after_a_restore(api, tmp_path, monkeypatch, page_size):
+    monkeypatch.setattr(store_client, "MAX_RESTORED_KEY_COUNT", page_size)
+    back_up_old_installation(api, tmp_path / "backup")
+    put_history(api, "new1", "new2")
+    open_run = build_run(4, state=RunState.RUNNING, stop_tick=MAX_TICK, is_saved=False, is_settled=False)
+    put_runs(api, build_run(3), replace(open_run, config_changes=(ConfigChange(2, 450),)))
+    for _ in range(2):
+        api.client.restore_store(tmp_path / "backup")
+        assert read_history(api) == ["old1", "old2", "old3", "new1", "new2"]
+        assert [record.generation for record in read_table(api, CONFIGS)] == [1, 2, 3, 4, 5]
+        assert [run.config_generation for run in read_table(api, RUNS)] == [2, 4, 4]
+        assert read_table(api, CONTROL)[0].runs[4].config_changes == (ConfigChange(5, 450),)
+        assert read_table(api, SPEC)[0].generation == 5
+
+
+def test_configuration_of_a_shorter_history_stays_the_applied_one(api, tmp_path):
+    back_up_old_installation(api, tmp_path / "backup")
+    put_history(api, "old1")
+    for _ in range(2):
+        api.client.restore_store(tmp_path / "backup")
+        assert read_history(api) == ["old1", "old2", "old3", "old1"]
+        assert read_table(api, SPEC)[0].generation == 4
+
+
+def test_generation_that_a_recovery_has_written_keeps_its_number(api, tmp_path):
+    back_up_old_installation(api, tmp_path / "backup")
+    put_history(api, "a", "b", "c", changes=[RECOVERED_CONFIG_CHANGE])
+    api.client.restore_store(tmp_path / "backup")
+    assert read_table(api, SPEC)[0].generation == 3
