@@ -14,7 +14,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.slot_ranges import compress_slots
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.exclusions import exclude_slots
-from tests.simulation.faults import cut_links, list_hosts, restart_nodes
+from tests.simulation.faults import cut_links, kill_nodes, list_hosts, restart_nodes
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.lending import (
     divide_into_cells,
@@ -112,7 +112,9 @@ def test_slot_that_needs_its_own_process_borrows_only_an_empty_one():
         await operator.start_run()
         names = [name for name in cluster.list_names(NodeKind.READOUT) if name.startswith("readout-r0")]
         # Without the front-end, the cell's four slots cannot catch up between the crashes of its three processes.
-        for _ in cut_links(cluster, [FRONTEND.host], list_hosts(cluster)):
+        # Without the lender's controllers, no slot gets a loan in the moment in which its owner is down.
+        outage = cut_links(cluster, [FRONTEND.host], list_hosts(cluster))
+        for _ in zip(outage, kill_nodes(cluster, cluster.list_controllers(1)), strict=True):
             await asyncio.sleep(3)
             for _ in range(EXCLUSIVE_CRASH_COUNT + 1):
                 restart_nodes(cluster, names)
