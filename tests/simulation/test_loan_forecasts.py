@@ -12,8 +12,10 @@ from runctl.etcd.keys import EVENTS
 from runctl.model.cells import CellSpec
 from runctl.model.identifiers import NodeKind
 from runctl.model.slot_ranges import compress_slots
+from runctl.protocol.maintenance import CheckDrain
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.exclusions import exclude_slots
+from runctl.transport.errors import RefusedError
 from tests.simulation.faults import cut_links, kill_nodes, list_hosts, restart_nodes
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.lending import (
@@ -127,3 +129,14 @@ def test_slot_that_needs_its_own_process_borrows_only_an_empty_one():
         assert read_owner_servers(cluster)[servers.index(None)] == servers[6]
 
     run_health_script(play_script, edit_spec=lambda spec: divide_slots(spec, (4, 3), (3, 3)))
+
+
+def test_drain_of_a_server_without_slots_is_refused_if_other_drains_need_its_room():
+    async def play_script(cluster, operator):
+        [empty_server] = {"r10", "r11", "r12"}.difference(read_owner_servers(cluster))
+        await operator.controller.call(CheckDrain("r00", []))
+        await operator.controller.call(CheckDrain(empty_server, []))
+        with pytest.raises(RefusedError, match="no other server has capacity"):
+            await operator.controller.call(CheckDrain(empty_server, ["r00"]))
+
+    run_health_script(play_script, edit_spec=lambda spec: divide_slots(spec, (3, 2), (1, 1)))

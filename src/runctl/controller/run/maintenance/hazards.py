@@ -91,19 +91,30 @@ class DrainHazards:
     async def _list_capacity_hazards(self, server_name: str, removed_servers: list[str]) -> list[str]:
         """Any cell may use the server, and a cell that it leaves short borrows, so all cells count."""
         spec, hazards = self._membership.spec, []
-        replies = await asyncio.gather(
-            *(self._cells.call_cell(cell, GetDrainCapacity(removed_servers)) for cell in spec.cell_ids)
-        )
-        if any(server_name in reply.owner_servers for reply in replies):
-            slots = [slot for reply in replies for slot in reply.unplaced_slots]
-            for cell, reply in zip(spec.cell_ids, replies, strict=True):
-                if slots and not reply.unplaced_slots:
-                    slots = (await self._cells.call_cell(cell, GetDrainCapacity(removed_servers, slots))).unplaced_slots
-            if slots:
-                hazards.append(f"no other server has capacity for slots {format_slots(slots)}")
+        replies = await self._fetch_capacities(removed_servers)
+        slots = await self._list_unplaced_slots(removed_servers, replies)
+        # A server without slots may have the room that the other drains need.
+        if slots and not any(server_name in reply.owner_servers for reply in replies):
+            other_servers = [name for name in removed_servers if name != server_name]
+            other_slots = await self._list_unplaced_slots(other_servers, await self._fetch_capacities(other_servers))
+            slots = slots if len(slots) > len(other_slots) else []
+        if slots:
+            hazards.append(f"no other server has capacity for slots {format_slots(slots)}")
         if any(server_name in reply.storage_servers for reply in replies):
             hazards += _list_storage_hazards(replies, spec.replica_count)
         return hazards
+
+    async def _fetch_capacities(self, removed_servers: list[str]) -> list[DrainCapacity]:
+        request = GetDrainCapacity(removed_servers)
+        return await asyncio.gather(*(self._cells.call_cell(cell, request) for cell in self._membership.spec.cell_ids))
+
+    async def _list_unplaced_slots(self, removed_servers: list[str], replies: list[DrainCapacity]) -> list[SlotId]:
+        """Return the slots of `replies` that fit neither in their own cell nor in one that could lend."""
+        slots = [slot for reply in replies for slot in reply.unplaced_slots]
+        for cell, reply in zip(self._membership.spec.cell_ids, replies, strict=True):
+            if slots and not reply.unplaced_slots:
+                slots = (await self._cells.call_cell(cell, GetDrainCapacity(removed_servers, slots))).unplaced_slots
+        return slots
 
     def list_live_replicas(self, server_name: str) -> list[ReplicaRecord]:
         is_live = server_name in self._membership.list_live_servers()
