@@ -3,18 +3,33 @@
 import contextlib
 import sys
 import time
-from typing import Annotated
+from operator import attrgetter
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from runctl.api.errors import BadInputError, CommandFailedError, UnavailableError, translate_late_refusals
+from runctl.api.errors import (
+    BadInputError,
+    CommandFailedError,
+    OutcomeUnknownError,
+    UnavailableError,
+    translate_late_refusals,
+)
 from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, ProcessOutput, RollingRestartInfo
 from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
 from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table, remove_color_codes
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 
+if TYPE_CHECKING:
+    from runctl.client.client import Client
+
 POLL_INTERVAL_S = 0.25
+END_STATES_BY_EVENT_KIND = {
+    "restart_finished": "finished",
+    "restart_cancelled": "cancelled",
+    "restart_failed": "failed",
+}
 DEFAULT_KINDS = [NodeKind.READOUT, NodeKind.STORAGE, NodeKind.ARCHIVER, NodeKind.DECLARED]
 
 
@@ -105,10 +120,26 @@ def _follow_restart(restart: RollingRestartInfo, wait: bool) -> None:
             print_notice(printed_text := text)
         time.sleep(POLL_INTERVAL_S)
         with translate_late_refusals("the command has begun"), contextlib.suppress(UnavailableError):
-            restart = client.get_rolling_restart()
+            latest = client.get_rolling_restart()
+            restart = latest if latest.id == restart.id else _fetch_replaced_restart(client, restart)
     print_result(restart, _describe_restart(restart))
     if restart.state in ("cancelled", "failed"):
         raise typer.Exit(CommandFailedError.exit_code)
+
+
+def _fetch_replaced_restart(client: "Client", restart: RollingRestartInfo) -> RollingRestartInfo:
+    """Return `restart` in its final state. Only the latest restart has a record, so this reads the event log."""
+    kinds = ["restart_started", *END_STATES_BY_EVENT_KIND]
+    events = [event for kind in kinds for event in client.list_events(restart.start_time, kind=kind)]
+    events.sort(key=attrgetter("time"))
+    # The first event is normally its own start. After any further start, an end may be that of another restart.
+    event = next(iter(events[1:] if events and events[0].kind == "restart_started" else events), None)
+    if event is None or event.kind not in END_STATES_BY_EVENT_KIND:
+        raise OutcomeUnknownError(f"{restart.id} has ended and another has begun; the event log no longer shows how")
+    state = END_STATES_BY_EVENT_KIND[event.kind]
+    remaining_racks = [] if state == "finished" else restart.remaining_racks
+    print_notice(f"A later restart has replaced the record of {restart.id}. Its last event: {event.message}.")
+    return restart.model_copy(update={"state": state, "remaining_racks": remaining_racks, "waiting_for": ""})
 
 
 def show_restart() -> None:
