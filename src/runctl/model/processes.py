@@ -101,6 +101,8 @@ class RestartRecord(Struct, frozen=True, kw_only=True):
     kind: NodeKind = RESTART_ORDER[0]
     # The PID of each process, or the incarnation of each agent, that the step replaces. None until it has begun.
     old_instances: dict[str, int] | None = None
+    # The processes that did not work when the step began, such as a failed disk's. It does not wait for them to work.
+    broken_processes: tuple[str, ...] = ()
     skipped_servers: tuple[str, ...] = ()
     waiting_for: str = ""
     is_cancelled: bool = False

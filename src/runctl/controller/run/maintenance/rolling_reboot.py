@@ -44,10 +44,11 @@ class RebootSteps:
             return replace(record, waiting_for=blocker)
         if not record.batch:
             return await self._select_batch(record)
-        instances: dict[str, int] = {
-            member.node.name: member.incarnation for member in self._list_members(record) if member.incarnation
-        }
-        return replace(record, old_instances=instances)
+        members = self._list_members(record)
+        instances: dict[str, int] = {member.node.name: member.incarnation for member in members if member.incarnation}
+        daemons = [member for member in members if member.node.kind is not NodeKind.AGENT]
+        broken = tuple([member.node.name for member in daemons if not await self._has_returned(member)])
+        return replace(record, old_instances=instances, broken_processes=broken)
 
     def _list_members(self, record: RestartRecord) -> list[Member]:
         members = self._membership.members.values()
@@ -104,7 +105,7 @@ class RebootSteps:
         return hazards
 
     async def _reboot_batch(self, record: RestartRecord, old_instances: dict[str, int]) -> RestartRecord:
-        members = self._list_members(record)
+        members = [member for member in self._list_members(record) if member.node.name not in record.broken_processes]
         old = [member for member in members if member.incarnation == old_instances.get(member.node.name, -1)]
         agents = [member for member in old if member.node.kind is NodeKind.AGENT and member.is_reachable]
         if agents and (blocker := await self._find_blocker(record)):
@@ -116,8 +117,10 @@ class RebootSteps:
         if failure := next(filter(None, failures), None):
             return replace(finished, failure=failure)
         if awaited := [member for member in members if member in old or not await self._has_returned(member)]:
-            servers = sorted({member.node.server.name for member in awaited})
-            return replace(record, waiting_for=f"servers {format_names(servers)} to reboot")
+            if servers := sorted(member.node.server.name for member in awaited if member.node.kind is NodeKind.AGENT):
+                return replace(record, waiting_for=f"servers {format_names(servers)} to reboot")
+            names = format_names([member.node.name for member in awaited])
+            return replace(record, waiting_for=f"{names} to work again after the reboot")
         return replace(finished, rebooted_servers=record.rebooted_servers + record.batch)
 
     async def _run_command(self, agent: Member, start_time: float, incarnation: int) -> str | None:

@@ -113,7 +113,9 @@ class RestartReconciler:
         unfinished: dict[str, str] = {}
         for name, old_instance in record.old_instances.items():
             status = statuses.get(name)
-            if status is None or (self._get_instance(status) != old_instance and await self._is_serving(status)):
+            if status is None or (
+                self._get_instance(status) != old_instance and await self._is_settled(status, record)
+            ):
                 continue
             # The replicas of one declared process restart one after another.
             group = self._agents.replicas[name].process.name if name in self._agents.replicas else name
@@ -146,7 +148,21 @@ class RestartReconciler:
             # Without spare capacity the slots stay, and the ring covers the milliseconds of their owner's restart.
             await self._request_moves(MoveSlots(slots, None, record.operator, excluded_servers=servers))
         instances = {status.name: instance for status in statuses if (instance := self._get_instance(status))}
-        return replace(record, old_instances=instances, skipped_servers=skipped_servers)
+        broken = tuple([status.name for status in statuses if not await self._is_serving(status)])
+        return replace(record, old_instances=instances, broken_processes=broken, skipped_servers=skipped_servers)
+
+    async def _is_settled(self, status: ProcessStatus, record: RestartRecord) -> bool:
+        """Return whether the restarted process works, or did not work before its restart either."""
+        if await self._is_serving(status):
+            return True
+        if status.name not in record.broken_processes or status.state is ProcessState.UNKNOWN:
+            return False
+        if replica := self._agents.replicas.get(status.name):
+            # It may only have been starting, and the next replica must not stop before this one is ready.
+            down_s = self._membership.clock.time - self._agents.get_down_time(status.name)
+            timeouts_s = {process.name: process.ready_timeout_s for process in self._membership.spec.processes}
+            return down_s > timeouts_s.get(replica.process.name, 0)
+        return status.pid is not None or status.state is ProcessState.BACKOFF
 
     async def _request_moves(self, request: MoveSlots | RebalanceSlots) -> None:
         try:
