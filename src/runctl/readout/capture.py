@@ -532,8 +532,13 @@ class SlotCapture:
         # This size cuts the long range of an outage short, or it would saturate a link that only seemed to be down.
         byte_count = min(tick_count * bytes_per_tick, step_bytes if is_unreadable else MAX_READ_STEP_BYTES)
         has_low_headroom = start_tick <= self.get_urgent_tick(present_tick)
-        claimed_bytes = self._count_log_claims(writer)
-        can_buffer = self.state is CaptureState.STORAGE_UNREACHABLE or claimed_bytes < MAX_RESCUED_BYTES
+        # A late alert's oldest ticks have low headroom although storage keeps up, so there memory prevents a loss.
+        is_requested_late = first_tick <= self.get_urgent_tick(self._requests[stream].find_accepted_tick(start_tick))
+        can_buffer = (
+            self.state is CaptureState.STORAGE_UNREACHABLE
+            or is_requested_late
+            or self._count_log_claims(writer) < MAX_RESCUED_BYTES
+        )
         return Demand(
             self.spec.slot,
             stream,

@@ -1,0 +1,70 @@
+"""Alerts whose look-back reaches the old end of the ring, so that its first ticks are about to be overwritten."""
+
+import asyncio
+
+import pytest
+
+from runctl.model.identifiers import Stream
+from runctl.model.ticks import ceil_to_grid, to_seconds
+from tests.simulation.commands import Operator
+from tests.simulation.health_checks import run_health_script
+from tests.simulation.loaded_dump import RING_DEPTH_S, Load
+from tests.simulation.scenario import wait_until
+from tests.simulation.shared_dump import record_dump
+from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
+from tests.simulation.virtual_cluster import GRID_TICKS
+
+# The oldest tick's headroom at the alert. It covers the delivery of the window and the first read.
+HEADROOM_S = 0.1
+
+
+async def send_earlier_alert(world):
+    await asyncio.sleep(0.2)
+    operator = Operator(world)
+    await operator.record_alert(operator.build_alert(RING_DEPTH_S - HEADROOM_S - world.load.pretrigger_s))
+
+
+@pytest.mark.parametrize("offered_bytes_per_s", [100e6, 400e6])
+def test_earlier_alert_gets_the_whole_ring_while_the_disks_are_busy_with_its_predecessor(offered_bytes_per_s):
+    """The disks save 1.5 times the dump's rate, and three slots have three times the rate of the others."""
+    load = Load(
+        offered_bytes_per_s=offered_bytes_per_s,
+        disk_bytes_per_s=2 * 1.5 * offered_bytes_per_s,
+        pretrigger_s=1,
+        duration_s=1,
+    )
+    metrics = record_dump(load, send_earlier_alert).metrics
+    assert metrics.saved_bytes > 0.9 * RING_DEPTH_S * offered_bytes_per_s
+    assert (metrics.lost_s, metrics.audit_violations) == ({}, [])
+
+
+async def send_alert_before_ring_advances(cluster, operator):
+    """Return the ring's oldest tick at an alert that precedes its overwriting by 0.1 ms, and the dump's gaps."""
+    present_tick = cluster.get_present_tick()
+    await asyncio.sleep(to_seconds(ceil_to_grid(present_tick, GRID_TICKS) + GRID_TICKS - present_tick) - 1e-4)
+    oldest_tick = cluster.get_oldest_tick()
+    await operator.send_alert(cluster.spec.ring_depth_s)
+    await wait_until(lambda: read_last_dump(cluster).is_settled, 30)
+    return oldest_tick, await list_dump_gaps(cluster, operator, read_last_dump(cluster), [Stream.RAW])
+
+
+def test_alert_loses_only_the_ticks_that_are_overwritten_before_the_first_read_and_as_alert_late():
+    async def play_script(cluster, operator):
+        oldest_tick, [gap] = await send_alert_before_ring_advances(cluster, operator)
+        assert gap.reason == "alert_late"
+        assert gap.end_tick <= oldest_tick + GRID_TICKS
+
+    run_health_script(play_script)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the ring overwrites its oldest ticks between the acceptance of an alert and the first read",
+)
+def test_alert_gets_every_tick_that_the_ring_holds_at_its_acceptance():
+    async def play_script(cluster, operator):
+        oldest_tick, [gap] = await send_alert_before_ring_advances(cluster, operator)
+        assert gap.end_tick == oldest_tick
+
+    run_health_script(play_script)
