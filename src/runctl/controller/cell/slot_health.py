@@ -24,6 +24,7 @@ from runctl.model.outcomes import (
 )
 from runctl.model.ticks import MAX_TICK
 from runctl.protocol.leases import CaptureState
+from runctl.runs.exclusions import collect_fully_excluded_slots
 
 
 class Diagnosis(NamedTuple):
@@ -106,6 +107,16 @@ OUTCOME_DIAGNOSES = {
 }
 
 
+def _limit_to_dumps(diagnosis: Diagnosis) -> Diagnosis:
+    """Return the diagnosis of a slot that only dumps request. It must not refuse a run."""
+    return Diagnosis(
+        "slots_failing_for_dumps",
+        Health.AT_RISK,
+        f"are excluded from runs but not from dumps, and {diagnosis.description}",
+        "see `runctl get slots`; repair the cause, or `runctl exclude` the slots without --keep-in-dumps",
+    )
+
+
 @dataclass(eq=False)
 class SlotHealth:
     _store: TermStore
@@ -138,8 +149,7 @@ class SlotHealth:
 
     def _diagnose_slots(self) -> dict[SlotId, Diagnosis]:
         exclusions = self._requests.schedule.exclusions
-        excluded_slots = [exclusion.slots for exclusion in exclusions if exclusion.stop_tick == MAX_TICK]
-        included_slots = set(self._membership.spec.slots_by_id).difference(*excluded_slots)
+        included_slots = self._membership.spec.slots_by_id.keys() - collect_fully_excluded_slots(exclusions)
         diagnoses = self._diagnose_states(included_slots)
         now, present_tick = asyncio.get_running_loop().time(), self._clock.get_present_tick()
         for slot, outcome in self._tracker.assess_slots(
@@ -150,6 +160,9 @@ class SlotHealth:
                 diagnosis = diagnosis._replace(key=self._degraded_keys.get(slot, diagnosis.key))
             if slot not in diagnoses or diagnosis.health.level > diagnoses[slot].health.level:
                 diagnoses[slot] = diagnosis
+        for slot in (slot for exclusion in exclusions if exclusion.stop_tick == MAX_TICK for slot in exclusion.slots):
+            if slot in diagnoses and diagnoses[slot].health is Health.DEGRADED:
+                diagnoses[slot] = _limit_to_dumps(diagnoses[slot])
         self._degraded_keys = {
             slot: diagnosis.key for slot, diagnosis in diagnoses.items() if diagnosis.health is Health.DEGRADED
         }
