@@ -124,3 +124,9 @@ the development machine at later commits. The cause of those failures was not es
 
 The other tests are now distributed singly, with the long ones first, on two workers for every five cores instead of one
 for four. Only tests that share a cluster stay on one worker.
+
+## The promise check on two cores
+
+`tests/promise_check/test_small_cluster.py` had once lost data on two cores. Two repeats there gave no verdict on the data, because the check's clients got no
+answer to `GET /runs` within their timeouts for 120 s. In the second, both cores were saturated from the start, with 20 or more runnable processes in most samples. The time was
+spread over the readout processes (a quarter), storage, API servers, controllers and etcd, and no process stood out. The cause of the earlier loss remains unknown.
