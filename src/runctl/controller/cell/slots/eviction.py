@@ -40,6 +40,7 @@ class Cause(Enum):
     SILENT = "its owner was silent"
     SUPERSEDED = "its standby was saving and its owner was not"
     OPERATOR = "an operator asked"
+    RELOCATED = "another slot needed its owner's capacity"
 
 
 class ControllerView(Enum):

@@ -491,7 +491,8 @@ class LeaseReconciler:
             # Its heartbeats look normal and its process now has room, so placement would otherwise prefer it.
             if cause is Cause.SUPERSEDED and writer != old.find_writer(WriterRole.AUXILIARY):
                 self._membership.record_lag(self._membership.members[writer.node].node.server.name)
-        owner_cause = causes.get(old.owner, Cause.OPERATOR) if old.owner else None
+        is_relocated = new.slot not in self._actors and self._planner.is_relocated(new.slot)
+        owner_cause = causes.get(old.owner, Cause.RELOCATED if is_relocated else Cause.OPERATOR) if old.owner else None
         change = OwnerChange(new.slot, old.owner, new.owner, owner_cause, self._actors.get(new.slot))
         event_part = EventPart(self._move_events.build_puts, change) if old.owner != new.owner else None
         outcome = self._table.commit_change(new, event_part=event_part)

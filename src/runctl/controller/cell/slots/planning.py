@@ -14,6 +14,7 @@ from runctl.capacity.placement import (
     place_slots,
     plan_displacement,
 )
+from runctl.capacity.relocation import plan_relocations
 from runctl.controller.cell.slots.capacity import CapacityTracker
 from runctl.controller.cell.slots.eviction import Cause, SlotHistory, Statuses
 from runctl.controller.cell.slots.grants import ACTIVE_ROLES, assign_writers
@@ -52,6 +53,8 @@ class SlotPlanner:
         self.targets: dict[SlotId, str | None] = {}
         # The slots that wait for `place_owners`.
         self.unplaced_loads: dict[SlotId, SlotLoad] = {}
+        # For each slot that waits for room, the slots that were given `targets` to make it.
+        self._relocations: dict[SlotId, Collection[SlotId]] = {}
         # When excluded slots last gave up their owners. Until this is None again, no excluded slot takes that room.
         self.displacement_time: float | None = None
         # The processes with room for an auxiliary lease, and those of them that keep up. They are cached between two
@@ -88,10 +91,14 @@ class SlotPlanner:
     def place_owners(self, headrooms_s: Mapping[SlotId, float]) -> dict[SlotId, str | None]:
         """Return a target for each of `unplaced_loads`. They compete for capacity, so they are placed together.
 
-        A slot that displaces an excluded one gets no target yet, so that no process ever has too many owners.
+        A slot that displaces another one gets no target yet, so that no process ever has too many owners. The result
+        also has the targets of the displaced slots.
         """
+        self._relocations = {slot: moved for slot, moved in self._relocations.items() if self.targets.keys() & moved}
         loads = [
-            replace(load, ring_headroom_s=headrooms_s.get(slot, 0.0)) for slot, load in self.unplaced_loads.items()
+            replace(load, ring_headroom_s=headrooms_s.get(slot, 0.0))
+            for slot, load in self.unplaced_loads.items()
+            if slot not in self._relocations
         ]
         self.unplaced_loads = {}
         targets: dict[SlotId, str | None] = dict.fromkeys(load.slot for load in loads)
@@ -110,10 +117,23 @@ class SlotPlanner:
         place_loads([_relax_isolation(load) for load in included if load.is_isolated])
         unplaced = [_relax_isolation(load) for load in included if targets[load.slot] is None]
         displacement = self.displace_excluded_slots(unplaced, self._ledger.list_candidates())
+        waiting_slots = set(displacement.waiting_slots)
+        if not waiting_slots:
+            relocations = plan_relocations(unplaced, self._ledger.list_candidates(), {*self.targets, *targets})
+            moves = {slot: node for plan in relocations.values() for slot, node in plan.items()}
+            self._relocations |= dict.fromkeys(relocations, moves.keys())
+            waiting_slots.update(relocations)
+            targets |= moves
+            for slot, node in moves.items():
+                self._ledger.set_slot(self.build_load(slot), SlotNodes(node))
         if self.displacement_time is None:
             place_loads([load for load in loads if load.is_excluded])
         targets |= dict.fromkeys(displacement.excluded_slots)
-        return {slot: node for slot, node in targets.items() if slot not in displacement.waiting_slots}
+        return {slot: node for slot, node in targets.items() if slot not in waiting_slots}
+
+    def is_relocated(self, slot: SlotId) -> bool:
+        """Return whether the latest target of `slot` was chosen to make room for another slot."""
+        return any(slot in moved for moved in self._relocations.values())
 
     def displace_excluded_slots(self, loads: Sequence[SlotLoad], processes: Sequence[Candidate]) -> Displacement:
         """Choose the excluded slots that must leave `processes` for `loads`. The caller sets their targets to None."""
