@@ -39,7 +39,7 @@ from runctl.model.ticks import (
 )
 from runctl.protocol.storage import FenceEntry
 
-# An alert that etcd learns of only after an outage can reach further back than `LogFacts.requestable_tick`.
+# An unrecorded alert that none of the slot's writers holds can reach further back than `LogFacts.requestable_tick`.
 MIN_SKIPPED_COUNT = 8
 # For each log, one decision adds, finalizes and trims at most this many extents each, and adds at most this many
 # losses. So it fits in an etcd transaction, however long the control plane was down. It also examines only about this
@@ -308,7 +308,9 @@ def _close_holes(
     if closed or losses:
         decision.is_urgent = True
         skipped = subtract_ranges(skipped, clip_ranges(facts.requested, MIN_TICK, limit_tick))
-        skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > facts.requestable_tick for _, end in skipped)) :]
+        # A writer that has just restarted may not have its agent's alerts yet, so no range is forgotten at once.
+        retained_tick = min(facts.requestable_tick, state.final_tick)
+        skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > retained_tick for _, end in skipped)) :]
     frontend_gaps = _list_frontend_gaps(state, facts, subtract_ranges(holes, closable), final_tick)
     decision.is_urgent |= bool(subtract_ranges(frontend_gaps, state.frontend_gaps))
     final_epoch = _finalize_epochs(decision, stream, facts, final_tick)

@@ -157,3 +157,5 @@ class ReportProgress(Request[ProgressReceipt]):
     foreign_slots: list[SlotId] = []
     # The cell of the slots. A process that serves several cells sends each of them its own report.
     cell: CellId = FIRST_CELL
+    # The first tick of the alerts that the process holds apart from its schedule. etcd may not have recorded them yet.
+    held_alert_tick: Tick = MAX_TICK

@@ -12,7 +12,7 @@ from runctl.frontend.witnesses import RECENTLY_ANSWERED, FrontendWitnesses
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address
 from runctl.model.schedule import Schedule, Window
-from runctl.model.ticks import Tick
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.node.alert_forwarder import AlertForwarder
 from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
@@ -230,6 +230,7 @@ class Readout:
             self._proxy_client.request_transfers()
             if self._schedule:
                 report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)
+                report.held_alert_tick = min((window.start_tick for window in self._alert_windows), default=MAX_TICK)
                 await self._multiplexer.send_report(report)
                 self.slots.scheduler.served_slots = self._multiplexer.collect_served_slots()
 

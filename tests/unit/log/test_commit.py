@@ -205,3 +205,10 @@ def test_only_the_damaged_part_of_a_hole_is_storage_lost():
     answers = build_answers("a", HANDOVER, 30, damaged=[(0, 10)]) | build_answers("bc", HANDOVER, 30)
     decision = decide_log(HANDOVER, answers, reported_losses=[Gap(0, 30, GapReason.FRONTEND_DOWN)])
     assert decision.losses[STREAM] == [Gap(0, 10, GapReason.STORAGE_LOST), Gap(10, 30, GapReason.FRONTEND_DOWN)]
+
+
+def test_decision_forgets_none_of_the_ranges_that_it_skips():
+    extents = [build_extent(tick, tick + 1) for tick in range(1, 41, 2)]
+    facts = {"reported_extents": extents, "expired_tick": 40, "requestable_tick": 40, "requested": []}
+    record = decide_log(STEADY, build_answers("ab", STEADY, 40), **facts).record
+    assert len(record.logs[STREAM].skipped) == len(extents)

@@ -74,10 +74,16 @@ class FactCollector:
         return floor_to_grid(past_tick - to_ticks(spec.ring_depth_s + age_s), spec.grid_ticks)
 
     def find_requestable_tick(self, slot: SlotId, stream: Stream) -> Tick:
-        """Return the lowest tick at which a new window can start. Only a dump's window starts in the past."""
+        """Return the lowest tick at which a new window can start. Only a dump's window starts in the past.
+
+        An alert that was accepted without etcd is recorded after the outage, however long that has lasted.
+        """
         spec = self._membership.spec
         if slot in spec.slots_by_id and spec.slots_by_id[slot].dump_stream is stream:
-            return self.find_ring_tick(compute_max_lookback_s(spec))
+            leases = self._table.get_record(slot).list_valid_leases()
+            reports = filter(None, (self._progress.find_report(lease.writer) for lease in leases))
+            held_ticks = [report.message.held_alert_tick for report in reports]
+            return min([self.find_ring_tick(compute_max_lookback_s(spec)), *held_ticks])
         # After a cold start, a wrong clock can have saved ticks that are still far ahead.
         return min(self._progress.get_saved_tick(slot, stream), self._get_past_tick() or MIN_TICK)
 
