@@ -238,6 +238,8 @@ class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     last_dump_number: int = 0
     # No later transition has an earlier tick.
     last_tick: Tick = MIN_TICK
+    # The highest value from which a step of the clock has moved `last_tick` back.
+    rewound_tick: Tick = MIN_TICK
     partitions: dict[str, PartitionRecord] = {}
     # The unsettled runs and dumps.
     runs: dict[RunNumber, RunRecord] = {}

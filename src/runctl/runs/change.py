@@ -90,7 +90,9 @@ class ControlChange:
             for exclusion in control.exclusions
         )
         self.update_control(
-            last_tick=tick, exclusions=tuple(entry for entry in exclusions if entry.start_tick < entry.stop_tick)
+            last_tick=tick,
+            rewound_tick=max(control.rewound_tick, control.last_tick),
+            exclusions=tuple(entry for entry in exclusions if entry.start_tick < entry.stop_tick),
         )
 
     def list_ended_records(self) -> list[CaptureRecord]:

@@ -48,6 +48,18 @@ def compute_rebuild_tick(stored: ControlRecord, previous_tick: Tick | None) -> T
     return min(ticks if previous_tick is None else [*ticks, previous_tick])
 
 
+def is_superseded_branch(seen: ControlRecord, stored: ControlRecord) -> bool:
+    """Return whether `stored` has a transition or dump that came after `seen`, whatever their versions are.
+
+    Suppose that a cluster is installed anew, and starts a run. A server of the old installation then returns with a
+    higher `schedule_version`. Its record does not descend from the stored one, and adopting it would end the run.
+    """
+    seen_tick = max(seen.last_tick, seen.rewound_tick)
+    return max(stored.last_tick, stored.rewound_tick) > seen_tick or any(
+        dump.number > seen.last_dump_number and dump.start_tick > seen_tick for dump in stored.dumps.values()
+    )
+
+
 def settle_record(record: RecordT, end_tick: Tick) -> RecordT:
     """Return the final form of a record that is no longer in the control record. An open run ends at `end_tick`."""
     if isinstance(record, DumpRecord):

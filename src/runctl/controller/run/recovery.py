@@ -32,6 +32,7 @@ from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import RecordT, merge_records
 from runctl.model.spec import ClusterSpec, select_spread_nodes
+from runctl.model.ticks import Tick
 from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
 from runctl.protocol.store_members import AgentsSkipped, SkipAbsentAgents
 from runctl.runs.change import ControlChange
@@ -40,6 +41,7 @@ from runctl.runs.restoration import (
     build_registry_version_put,
     completes_record,
     compute_rebuild_tick,
+    is_superseded_branch,
     settle_record,
     skip_used_numbers,
 )
@@ -161,8 +163,12 @@ class RunStateRecovery:
         change = ControlChange(stored, self._specs.get_newest_spec(), None, self._store.controller_name)
         # Before any await, because a daemon that registers meanwhile can raise the marks.
         puts = self._build_spec_puts(change.spec) | build_registry_version_put()
-        change.control = max(seen.control, stored, key=lambda control: control.schedule_version)
-        if change.control.schedule_version < seen.marks.schedule_version:
+        newest = max(seen.control, stored, key=lambda control: control.schedule_version)
+        is_superseded = is_superseded_branch(newest, stored)
+        change.control = stored if is_superseded else newest
+        # A run whose stop nobody remembers must not claim ticks that may never have been captured.
+        end_tick = newest.last_tick if is_superseded else stored.last_tick
+        if newest.schedule_version < seen.marks.schedule_version:
             change.add_event(
                 "run_records_lost",
                 "no daemon remembers the transitions after "
@@ -171,8 +177,12 @@ class RunStateRecovery:
             )
         skip_used_numbers(change, seen.marks)
         try:
-            puts |= await self._settle_records(RUNS, merge_records(stored.runs, seen.runs.values()), change.control)
-            puts |= await self._settle_records(DUMPS, merge_records(stored.dumps, seen.dumps.values()), change.control)
+            puts |= await self._settle_records(
+                RUNS, merge_records(stored.runs, seen.runs.values()), change.control, end_tick
+            )
+            puts |= await self._settle_records(
+                DUMPS, merge_records(stored.dumps, seen.dumps.values()), change.control, end_tick
+            )
         except StoreUnavailableError as error:
             logger.warning("cannot read the registry of the older store: %s", error)
             return False
@@ -226,7 +236,7 @@ class RunStateRecovery:
         return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
 
     async def _settle_records(
-        self, table: Table[RecordT], records: dict[int, RecordT], control: ControlRecord
+        self, table: Table[RecordT], records: dict[int, RecordT], control: ControlRecord, end_tick: Tick
     ) -> dict[str, bytes]:
         """Return the puts for those of `records` that have left `control` but are not final in the registry."""
         unsettled = {(type(record), record.number) for record in control.list_records()}
@@ -235,8 +245,6 @@ class RunStateRecovery:
             for record in records.values()
             if (type(record), record.number) not in unsettled
         }
-        # A run whose stop nobody remembers must not claim ticks that may never have been captured.
-        end_tick = self._store.control.last_tick
         settled = {key: settle_record(record, end_tick) for key, record in ended.items()}
         return {
             key: table.encode(settled[key])

@@ -1,0 +1,18 @@
+# A server of an earlier installation ended the open run and a dump
+
+**Found by** an independent model tester of the operator's tools, on a real cluster.
+
+**Symptom.** The underground was installed anew and restored, and took a run and a dump. The surface servers then booted with their old agents' caches. The run ended with length 0,
+and the dump lost most of its window.
+
+**Cause.** The recovery adopted the control record with the highest `schedule_version`, but the versions of two installations are not comparable.
+
+**Fix.** The ticks of transitions are comparable, and never decrease along one history, except when a clock step rewinds them. The control record now keeps the highest rewound tick.
+The stored record stays if it has a later transition than the remembered one, or a later dump with an unknown number. The remembered runs and dumps are still added.
+
+**Not covered.** Both cases come from reading. A configuration has no tick, so an old agent's higher generation still replaces one that was applied on the new installation. And a dump
+alone does not protect the store's record if the old installation had already used its number.
+
+**Test.** `tests/simulation/test_returning_installation.py`.
+
+**Cost.** One new optional field of the control record.
