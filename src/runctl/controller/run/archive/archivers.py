@@ -13,7 +13,7 @@ from runctl.controller.term_store import TermStore
 from runctl.model.archive import ArchiveFile
 from runctl.model.identifiers import NodeKind
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, SCAN_INTERVAL_S
-from runctl.node.signals import Signal
+from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.archive import ArchiverReport, CopyState, CopyTask, FileCopy, PollArchiver, WriteTask
 from runctl.transport.connection import Connection
 from runctl.transport.errors import TransportError
@@ -29,6 +29,8 @@ _MAX_CAPTURE_LAG_S = 0.5
 _MIN_TASK_TIMEOUT_S, _COPY_TIMEOUT_FACTOR = 5.0, 4
 # An archiver counts as slow for this long after it has had an overdue task.
 _SLOW_DURATION_S = 60.0
+# For this long after the start of a term, a lookup of copies waits for the archivers that have sent no inventory.
+_FIRST_INVENTORY_TIMEOUT_S = 2.0
 
 
 @dataclass(eq=False)
@@ -122,6 +124,8 @@ class ArchiverPool:
         self._session_numbers = itertools.count()
         self.views: dict[str, ArchiverView] = {}
         self.changed = Signal()
+        self._inventory_received = Broadcast()
+        self._inventory_deadline = asyncio.get_running_loop().time() + _FIRST_INVENTORY_TIMEOUT_S
         # For each file that lacks a copy, the number of CopyTasks that it has had.
         self.copy_attempt_counts: Counter[str] = Counter()
         # The limit for all archivers together.
@@ -141,6 +145,19 @@ class ArchiverPool:
     def has_all_inventories(self) -> bool:
         members = self.list_members()
         return all(member.node.name in self.views and self.views[member.node.name].report for member in members)
+
+    async def wait_for_first_inventories(self) -> None:
+        timeout_s = self._inventory_deadline - asyncio.get_running_loop().time()
+        await self._inventory_received.wait_until(self.has_all_inventories, timeout_s)
+
+    def list_loading_servers(self) -> list[str]:
+        """Return the servers whose archivers are reachable and have not failed, but have yet to send an inventory."""
+        views = [self.views.get(member.node.name) or ArchiverView(member, 0.0) for member in self.list_members()]
+        return [
+            view.member.node.server.name
+            for view in views
+            if view.member.is_reachable and not (view.report or view.poll_error)
+        ]
 
     def list_available_views(self) -> list[ArchiverView]:
         """Return the archivers that may get tasks."""
@@ -238,6 +255,7 @@ class ArchiverPool:
             if report.changes or not view.is_current or view.task != report.running_task:
                 self.changed.notify()
             view.copies, view.report, view.is_current = copies, report, True
+            self._inventory_received.notify()
             if view.is_task_sent:
                 view.set_task(report.running_task)
             if not (view.task or view.delete_names or view.release_names):

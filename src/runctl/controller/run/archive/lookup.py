@@ -13,6 +13,7 @@ from runctl.controller.span_history import SpanHistory
 from runctl.controller.work_queue import WorkPriority, WorkQueue
 from runctl.etcd.store import StoreUnavailableError
 from runctl.model.archive import ArchiveFile, FileState
+from runctl.model.health import format_names
 from runctl.protocol.archive import (
     CopyLocation,
     FileLocation,
@@ -45,6 +46,7 @@ class FileLookup:
 
     async def _locate_tick(self, _: Connection, request: LocateArchivedTick) -> TickLocation:
         await self.catalogue.loaded.wait()
+        await self._pool.wait_for_first_inventories()
         file, next_tick = self.catalogue.locate_tick(request.slot, request.stream, request.tick)
         if file:
             file, next_tick = self._earlier_files.locate_tick(file, request.slot, request.tick)
@@ -54,6 +56,7 @@ class FileLookup:
 
     async def _list_files(self, _: Connection, request: GetArchiveFiles) -> FileLocationList:
         await self.catalogue.loaded.wait()
+        await self._pool.wait_for_first_inventories()
         self._check_catalogue()
         files = await self.select_files(request.selection) if request.selection else self.catalogue.files
         names = sorted(
@@ -76,6 +79,12 @@ class FileLookup:
             node = view.member.node
             copies.append(
                 CopyLocation(node.server.name, node.address, f"{view.report.directory}/{file.name}", view.is_current)
+            )
+        if not copies and (servers := self._pool.list_loading_servers()):
+            raise RefusedError(
+                f"the copies of {file.name} are not known yet, because the archivers of servers "
+                f"{format_names(servers)} have sent no inventory to this controller; try again",
+                "unavailable",
             )
         # Readers try the first copy first, so the order spreads the files over their holders.
         first_index = zlib.crc32(file.name.encode()) % max(1, len(copies))
