@@ -79,7 +79,8 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     leases: tuple[Lease, ...] = ()
     logs: dict[Stream, LogState] = {}
     move_count: int = 0
-    # The tick until which no server had capacity for the slot. It is MAX_TICK while that lasts.
+    # The tick until which no server had capacity for the slot. It is MAX_TICK while that lasts. The slot then has no
+    # owner, unless the controller hears no readout process at all.
     no_capacity_tick: Tick = MIN_TICK
 
     def find_lease(self, role: WriterRole) -> Lease | None:

@@ -129,6 +129,8 @@ class LeaseReconciler:
         self.blocked_owner_slots: set[SlotId] = set()
         self._server_block_times: dict[str, float] = {}
         self._arrival_time = self._clock.time
+        # When a process could last be given slots.
+        self._candidate_time = self._clock.time
         # `_refresh_cluster` keeps these three current.
         self._can_place, self._view = False, ControllerView.INCOMPLETE
         self._storage_nodes = list_storage_nodes(membership, get_directives())
@@ -302,8 +304,10 @@ class LeaseReconciler:
             # The delay lets the other servers of a rack return, so that each standby is replaced only once.
             for rack in sorted({process.rack for process in ledger.processes.values()}):
                 self._work.add_delayed_item(self._spread_standbys, rack, WorkPriority.NODESETS, SPREAD_DELAY_S)
+        if has_candidates := bool(ledger.list_candidates()):
+            self._candidate_time = self._clock.time
         # A controller that hears too few daemons may be the one that is cut off, and then no change could help.
-        self._can_place = bool(ledger.list_candidates()) and not membership.is_isolated() and not self.is_booting()
+        self._can_place = has_candidates and not membership.is_isolated() and not self.is_booting()
         self._progress.can_grant_leases = self._can_place and self._can_commit()
         self._view = self._writers.assess_view()
         self._refresh_storage_nodes()
@@ -430,9 +434,17 @@ class LeaseReconciler:
                 return
             # With a target and no owner, the slot lacks storage and not capacity.
             if new_record.owner or not planner.targets.get(slot):
-                new_record = self._complete_record(new_record)
+                is_owner_current = record.owner is not None and statuses[record.owner].is_current
+                new_record = self._complete_record(new_record, is_owner_current, new_record.owner != record.owner)
         else:
             self._has_capacity_changed = True
+            # The owner keeps its lease, because only this controller may be cut off. If so, no tick is lost.
+            if (
+                record.owner
+                and causes.get(record.owner) in (Cause.EXITED, Cause.SILENT)
+                and self._has_lost_all_processes()
+            ):
+                new_record = replace(new_record, no_capacity_tick=MAX_TICK)
         has_changed = new_record != record and self._can_commit()
         self._set_blocked(slot, has_changed and self._table.is_busy(slot))
         if slot not in self._blocked_slots:
@@ -475,13 +487,20 @@ class LeaseReconciler:
             return True
         return not (statuses[lease.writer].has_spare_node and statuses[standby].has_spare_node)
 
-    def _complete_record(self, record: SlotRecord) -> SlotRecord:
+    def _has_lost_all_processes(self) -> bool:
+        return self._clock.time - self._candidate_time > self._membership.timing.eviction_timeout_s
+
+    def _complete_record(self, record: SlotRecord, is_owner_current: bool, has_new_owner: bool) -> SlotRecord:
         """Add the declared streams, and record whether the slot has capacity."""
         if (spec := self._membership.spec.slots_by_id.get(record.slot)) is None:
             return record
         no_capacity_tick = record.no_capacity_tick if record.owner else MAX_TICK
         if record.owner and no_capacity_tick == MAX_TICK:
-            no_capacity_tick = self._get_present_tick() or MIN_TICK
+            if has_new_owner:
+                no_capacity_tick = self._get_present_tick() or MIN_TICK
+            elif is_owner_current:
+                # It was only cut off from the controller.
+                no_capacity_tick = MIN_TICK
         return replace(
             record, logs=dict.fromkeys(spec.streams, LogState()) | record.logs, no_capacity_tick=no_capacity_tick
         )
