@@ -36,6 +36,7 @@ from tests.simulation.slowdowns import Slowdown, apply_slowdown, list_impaired_w
 from tests.simulation.spare_rate import SpareRateMonitor
 from tests.simulation.virtual_cluster import GRID_TICKS, VirtualCluster, build_spec
 from tests.simulation.virtual_loop import VirtualLoop
+from tests.support.leases import count_granted_leases
 
 RING_DEPTH_S = 10.0
 # After scaling, the index is a large part of a chunk, so it counts as payload.
@@ -210,7 +211,7 @@ class LoadedWorld(VirtualCluster):
         return self._rings.read_rings(request.reads, self.get_present_tick(), connection)
 
     def _count_epochs(self):
-        return sum(record.last_epoch for record in self.read_table(SLOTS).values())
+        return sum(map(count_granted_leases, self.read_table(SLOTS).values()))
 
     def _list_rates(self):
         return [slot.raw_bytes_per_s for slot in self.spec.slots]

@@ -26,6 +26,7 @@ from tests.simulation.lending import (
 )
 from tests.simulation.scenario import wait_until_capturing
 from tests.simulation.virtual_cluster import FRONTEND
+from tests.support.leases import count_granted_leases
 
 
 def divide_slots(spec, slot_counts, slot_capacities):
@@ -82,7 +83,7 @@ def test_standbys_that_cannot_save_do_not_replace_each_other_at_every_commit():
     async def play_script(cluster, _operator):
         for _ in cut_links(cluster, ["r00", "r01"], [FRONTEND.host]):
             await asyncio.sleep(8)
-            assert max(cluster.read_slot_record(slot).last_epoch for slot in range(6)) < 20
+            assert max(count_granted_leases(cluster.read_slot_record(slot)) for slot in range(6)) < 20
 
     run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (4, 5)))
 

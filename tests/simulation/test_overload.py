@@ -5,6 +5,7 @@ import pytest
 from runctl.etcd.keys import SLOTS
 from runctl.model.leases import WriterRole
 from tests.simulation.loaded_dump import RING_DEPTH_S, Load, LoadedWorld, simulate_dump
+from tests.support.leases import count_granted_leases
 
 # A server receives each byte that it relays, sends it twice, and stores two copies for others.
 LINK_BYTES_PER_RELAYED_BYTE = 5
@@ -30,8 +31,8 @@ def sum_owner_and_standby_epochs(cluster):
 
 
 def find_highest_epoch(cluster):
-    """Each auxiliary writer that a slot gets raises its epoch by one."""
-    return max(record.last_epoch for record in cluster.read_table(SLOTS).values())
+    """Each auxiliary writer that a slot gets is one more lease."""
+    return max(map(count_granted_leases, cluster.read_table(SLOTS).values()))
 
 
 @pytest.mark.parametrize(("count_epochs", "max_count"), [(sum_owner_and_standby_epochs, 0), (find_highest_epoch, 1)])

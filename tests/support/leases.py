@@ -3,7 +3,7 @@
 from runctl.log.fencing import FenceAnswer
 from runctl.model.extents import Extent, StorageReplica
 from runctl.model.identifiers import Stream
-from runctl.model.leases import Lease, Writer, WriterRole
+from runctl.model.leases import SUCCESSOR_EPOCH_COUNT, Lease, Writer, WriterRole
 from runctl.protocol.storage import FenceEntry, HeldRange, LogInventory
 
 SLOT = 1
@@ -16,6 +16,11 @@ def build_replicas(nodes, boot_id=1):
 
 def build_lease(epoch=1, role=WriterRole.OWNER, nodes="abc", replica_count=2):
     return Lease(epoch, role, Writer(f"writer-{epoch}", 1), build_replicas(nodes), replica_count)
+
+
+def count_granted_leases(record):
+    """Return how many leases the slot has ever had. Each takes its own epoch and those that it reserves."""
+    return record.last_epoch // (1 + SUCCESSOR_EPOCH_COUNT)
 
 
 def build_extent(start_tick, end_tick, epoch=1, nodes="ab"):
