@@ -57,6 +57,8 @@ class SlotFollower:
         self._save: Future[CheckpointInfo] | None = None
         # The position in the latest checkpoint request.
         self._reported_unread: UnreadRanges = {}
+        # The last positions of the slots that have left the share since that request. `state` reflects them.
+        self._released_unread: UnreadRanges = {}
         # Where a follower that started without its checkpoint began. It is None once the checkpoint has been read.
         self._provisional_start: UnreadRanges | None = None
         first_save = self._start_save(self._request)
@@ -89,7 +91,7 @@ class SlotFollower:
             encoded_state = encode_state(self.state)
             if self._save is None and (elapsed_s := time.monotonic() - save_time) >= interval_s:
                 interval_s = RECOVERY_CHECKPOINT_INTERVAL_S if elapsed_s > MIN_STALL_S else CHECKPOINT_INTERVAL_S
-                self._reported_unread = dict(self._unread)
+                self._reported_unread, self._released_unread = self._released_unread | self._unread, {}
                 update = {"unread": self._reported_unread, "epochs": dict(self._epochs), "state": encoded_state}
                 request = self._request.model_copy(update=update)
                 self._save, save_time = self._start_save(request), time.monotonic()
@@ -145,6 +147,7 @@ class SlotFollower:
             advanced = {
                 slot: ranges for slot, ranges in self._unread.items() if ranges != self._reported_unread.get(slot)
             }
+            self._released_unread = {slot: advanced[slot] for slot in advanced.keys() - checkpoint.unread.keys()}
             self._unread = {slot: advanced.get(slot, ranges) for slot, ranges in checkpoint.unread.items()}
         elif checkpoint.state == EMPTY_STATE:
             # The stored state reflects no record, so the present one stays, and what it reflects is not read again.

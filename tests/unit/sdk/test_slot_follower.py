@@ -110,3 +110,25 @@ def test_start_without_the_checkpoint_still_counts_each_record_once(stored_state
         [record] = next(batches)[SLOT]
         state["ticks"].append(record.start_tick)
     assert sorted(state["ticks"]) == list(range(len(state["ticks"])))
+
+
+def test_slot_that_leaves_the_share_and_returns_repeats_no_record():
+    class RescaledClient(FakeClient):
+        """Every third reply lacks the slot, whose position the store keeps meanwhile."""
+
+        save_count = 0
+
+        def save_checkpoint(self, request):
+            self.checkpoint.unread.update(request.unread)
+            self.save_count += 1
+            time.sleep(0.005)
+            return CheckpointInfo(unread=dict(self.checkpoint.unread) if self.save_count % 3 else {}, state="{}")
+
+        def read_unread_ranges(self, request):
+            return super().read_unread_ranges(request) if request.unread else []
+
+    client = RescaledClient()
+    for index, batch in enumerate(SlotFollower(client)):
+        assert batch[SLOT][0].start_tick == index
+        if client.save_count > 20:
+            break
