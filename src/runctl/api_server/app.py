@@ -1,5 +1,6 @@
 """The FastAPI application."""
 
+import contextlib
 from collections.abc import Callable
 from typing import Protocol
 
@@ -9,7 +10,14 @@ from fastapi.security import HTTPBearer
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
 
-from runctl.api.errors import ApiError, BadInputError, NotFoundError, TooLargeError, describe_validation_errors
+from runctl.api.errors import (
+    ApiError,
+    BadInputError,
+    NotFoundError,
+    TooLargeError,
+    UnavailableError,
+    describe_validation_errors,
+)
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, ErrorBody
 from runctl.api_server import console_files
 from runctl.api_server.alert_log import RefusedAlertMiddleware
@@ -19,6 +27,7 @@ from runctl.api_server.query_check import check_query_parameters
 from runctl.api_server.read_queues import ReadQueueMiddleware, ReadQueues
 from runctl.api_server.routes import load_route_modules, metrics
 from runctl.api_server.token_registry import TokenRegistry
+from runctl.etcd.store import StoreUnavailableError
 
 # First path segments that need no token. Only static files that hold no cluster data belong here.
 PUBLIC_ROOTS = frozenset({"", "console"})
@@ -46,7 +55,11 @@ def create_app(context: ApiContext) -> FastAPI:
         # HTTPBearer only documents the scheme. RequestGuard enforces it.
         dependencies=[Depends(HTTPBearer(auto_error=False)), Depends(check_query_parameters)],
         responses={"4XX": {"model": ErrorBody}, "5XX": {"model": ErrorBody}},
-        exception_handlers={RequestValidationError: _handle_invalid_request, HTTPException: _handle_http_exception},
+        exception_handlers={
+            RequestValidationError: _handle_invalid_request,
+            HTTPException: _handle_http_exception,
+            NotFoundError: _handle_not_found,
+        },
     )
     app.state.context = context
     for module in _ROUTE_MODULES:
@@ -81,3 +94,14 @@ async def _handle_http_exception(request: Request, exception: HTTPException) -> 
     elif exception.status_code == TooLargeError.status_code:
         error = TooLargeError(exception.detail)
     return build_error_response(error)
+
+
+async def _handle_not_found(request: Request, error: NotFoundError) -> Response:
+    """Routes look names up in this server's copy of the spec. A client takes status 404 as final."""
+    context: ApiContext = request.app.state.context
+    generation = context.spec.generation
+    with contextlib.suppress(StoreUnavailableError):
+        if await context.is_spec_current():
+            return build_error_response(error)
+    message = f"etcd has not confirmed that generation {generation} is the newest configuration; by that one: {error}"
+    return build_error_response(UnavailableError(message))

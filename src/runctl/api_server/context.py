@@ -5,8 +5,9 @@ import time
 from collections.abc import Callable
 from typing import Annotated, Any, TypeVar
 
-from fastapi import Depends, Request
+from fastapi import Depends, Request, Response
 
+from runctl.api.schemas.base import PARTIAL_HEADER
 from runctl.etcd.event_outbox import EventOutbox
 from runctl.etcd.keys import SPEC, STATE_PREFIX, Table, ValueT
 from runctl.etcd.mirror import Mirror
@@ -20,6 +21,8 @@ from runctl.node.controller_client import ControllerClient
 from runctl.transport.peers import PeerPool
 
 ServiceT = TypeVar("ServiceT")
+
+SPEC_CHECK_TIMEOUT_S = 1.0
 
 
 class ApiContext:
@@ -57,6 +60,17 @@ class ApiContext:
         """Return a record and its revision, read linearizably."""
         (entry,) = (await self.store.get_keys([table.build_key(*parts)], timeout_s)).entries
         return None if entry.value is None else table.decode(entry.value), entry.revision
+
+    async def is_spec_current(self) -> bool:
+        """Raise StoreUnavailableError if that is not known."""
+        revision = self.mirror.get_view(SPEC).get_revision()
+        (entry,) = (await self.store.get_keys([SPEC.prefix], SPEC_CHECK_TIMEOUT_S)).entries
+        return entry.revision == revision
+
+    def mark_spec_reply(self, response: Response) -> None:
+        """Send the client on to another server, which may have a newer spec, if this one cannot reach etcd."""
+        if self.store.get_leader_server() is None:
+            response.headers[PARTIAL_HEADER] = "1"
 
     async def record_event(self, actor: str, kind: str, message: str, **subjects: Any) -> None:
         """Log an action that has no transaction of its own. `subjects` are the other fields of Event."""

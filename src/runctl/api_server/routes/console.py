@@ -1,6 +1,6 @@
 """The parts of the configuration that the shift console needs."""
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Response
 
 from runctl.api.schemas.status import ConsoleSettings
 from runctl.api_server.auth import Viewer
@@ -10,8 +10,9 @@ router = APIRouter()
 
 
 @router.get("/console/settings")
-async def get_console_settings(context: Context, _: Viewer) -> ConsoleSettings:
+async def get_console_settings(context: Context, _: Viewer, response: Response) -> ConsoleSettings:
     """Return the API servers between which the console fails over, and the settings that its views depend on."""
+    context.mark_spec_reply(response)
     spec = context.spec
     return ConsoleSettings(
         endpoints=spec.list_api_endpoints(),

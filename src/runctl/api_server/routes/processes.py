@@ -73,6 +73,12 @@ async def resolve_process(
     if name not in processes:
         raise NotFoundError(describe_unknown_name("declared process", name, processes))
     statuses = (await context.controller.call(GetReplicas(name))).processes
+    if unknown := {status.server for status in statuses if status.state is ProcessState.RUNNING} - {
+        *spec.servers_by_name
+    }:
+        raise UnavailableError(
+            f"process {name} runs on server {unknown.pop()}, which generation {spec.generation} lacks"
+        )
     # A replica that still runs another version may have other ports.
     if not (port_names := sorted({*processes[name].ports, *(port for status in statuses for port in status.ports)})):
         raise NotFoundError(f"process {name} has no addresses; list port names in its `ports`")

@@ -7,7 +7,7 @@ from functools import partial
 from operator import attrgetter
 from typing import Any
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Response
 from msgspec.structs import asdict, replace
 
 from runctl.api.errors import (
@@ -92,8 +92,9 @@ class _StartOutcome(ResponseModel):
 
 
 @router.get("/run-types")
-async def list_run_types(context: Context, _: Viewer) -> list[RunTypeInfo]:
+async def list_run_types(context: Context, _: Viewer, response: Response) -> list[RunTypeInfo]:
     """List the declared run types with their parameters and defaults."""
+    context.mark_spec_reply(response)
     default_name = get_default_run_type(context.spec)
     return [RunTypeInfo(**asdict(spec), is_default=spec.name == default_name) for spec in context.spec.run_types]
 
