@@ -120,6 +120,7 @@ class Agent:
         self._link.on_leadership = self._accept_leadership
         self._link.on_schedule = self._accept_schedule
         self._relay = WindowRelay(context, self._link, lambda: cache.spec, self._observe_alert)
+        self._relay.on_present_tick = lambda tick: self._dumps.observe_clock(tick, time.monotonic())
         self._relay.alerts.on_expiry = self._forget_alert
 
     async def run(self) -> bool:

@@ -51,9 +51,12 @@ class DumpTracker:
                 Window(stream=Stream.RAW, start_tick=dump.start_tick, stop_tick=stop_tick, accepted_tick=MIN_TICK)
             ]
 
+    def observe_clock(self, present_tick: Tick, now: float) -> None:
+        self._offset_s = to_seconds(present_tick) - now
+
     def observe_schedule(self, schedule: Schedule, present_tick: Tick | None, now: float) -> None:
         if present_tick is not None:
-            self._offset_s = to_seconds(present_tick) - now
+            self.observe_clock(present_tick, now)
         self._schedule_windows = {_get_key(window): window for window in schedule.windows if window.is_dump}
         # The first schedule after a restart can come from a sender that is behind the previous agent.
         if schedule.version >= self._schedule_version:

@@ -7,6 +7,7 @@ from runctl.agent.alerts import HeldAlerts
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import ClusterSpec, iterate_server_nodes
+from runctl.model.ticks import Tick
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
@@ -38,6 +39,7 @@ class WindowRelay:
         self._peers = PeerPool(context.network)
         self._send_requested = Signal()
         self.alerts = HeldAlerts(context.directory, link, on_alert, on_change=self._request_send)
+        self.on_present_tick: Callable[[Tick], None] = lambda tick: None
         # Whether a readout process may lack a change, including the expiry of the last alert.
         self._has_unsent_change = False
         # The highest schedule version that every readout process has acknowledged.
@@ -66,6 +68,8 @@ class WindowRelay:
         self._send_requested.notify()
 
     async def _accept_windows(self, _: Connection, request: DeliverWindows) -> DeliveryReceipt:
+        if request.alert and request.present_tick is not None:
+            self.on_present_tick(request.present_tick)
         alert = self.alerts.add_alert(request.alert) if request.alert else None
         if request.update:
             self._link.accept_direct_schedule(request.update)

@@ -217,8 +217,9 @@ class WindowDelivery:
                     group.create_task(retry_agent(address))
 
     async def _send_windows(self, address: Address, request: DeliverWindows) -> DeliveryReceipt | None:
-        update = request.update and replace(request.update, present_tick=self._context.clock.get_present_tick())
-        receipt = await self._call_agent(address, replace(request, update=update))
+        present_tick = self._context.clock.get_present_tick()
+        update = request.update and replace(request.update, present_tick=present_tick)
+        receipt = await self._call_agent(address, replace(request, update=update, present_tick=present_tick))
         if receipt is None:
             self._start_writer_deliveries(address, ShareWindows([request.alert] if request.alert else [], update))
         elif update:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from runctl.model.control import Alert
 from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.schedule import Window
+from runctl.model.ticks import Tick
 from runctl.protocol.base import Message, Request
 from runctl.protocol.membership import ScheduleUpdate
 
@@ -32,6 +33,8 @@ class DeliverWindows(Request[DeliveryReceipt]):
     update: ScheduleUpdate | None = None
     # If false, the agent replies at once with no slots, and tells its writers afterwards.
     needs_confirmation: bool = True
+    # The sender's cluster clock. The agent's own may precede a step of the detector time.
+    present_tick: Tick | None = None
 
 
 class HeldSlots(Message):

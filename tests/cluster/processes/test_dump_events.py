@@ -6,9 +6,11 @@ import signal
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.agent.alerts import FILE_NAME
 from runctl.agent.output import get_output_path
+from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
 from runctl.sim.faults import list_process_targets
 from tests.support.declared_processes import build_shell_process, wait_for_replicas
@@ -153,3 +155,15 @@ def test_restarted_agent_that_missed_the_cancellation_of_a_drill_hides_no_later_
     wait_until(lambda: [event["event"] for event in list_events()] == ["dump_start", "dump_end"])
     cluster.client.send_alert()
     wait_until(lambda: [event["event"] for event in list_events()] == ["dump_start", "dump_end", "dump_start"])
+
+
+def test_alert_without_etcd_is_announced_after_the_cluster_clock_has_stepped_back(start_cluster, tmp_path):
+    cluster, _, list_events = start_surface_pulser(start_cluster, tmp_path / "events", duration_s=3)
+    first_tick = cluster.client.get_clock().present_tick
+    cluster.inject_fault("frontend-clock", "module/m1", "module/m2", offset_s=-600)
+    endpoint = cluster.client.settings.endpoints[0]
+    with Client(replace(cluster.client.settings, endpoints=[endpoint])) as client:
+        wait_until(lambda: client.get_clock().present_tick < first_tick, 60)
+        cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.ETCD))
+        client.send_alert()
+    wait_until(lambda: [event["event"] for event in list_events()] == ["dump_start", "dump_end"])
