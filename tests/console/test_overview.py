@@ -35,6 +35,15 @@ def test_headline_says_how_much_is_excluded_until_it_is_included(api, page):
     expect(page.locator("#summary.ok h2")).to_have_text("Data is safe")
 
 
+def test_headline_does_not_call_the_data_safe_while_one_partition_is_not_recording(api, page):
+    partitions = [{"name": "east", "modules": ["m1"]}, {"name": "west", "modules": ["m2"]}]
+    api.apply_edit(lambda config: config.update(partitions=partitions))
+    api.start_run(partition="east")
+    expect(page.locator("#summary h2")).to_have_text("Recording 1 of 2 partitions")
+    api.start_run(partition="west")
+    expect(page.locator("#summary h2")).to_have_text("Data is safe")
+
+
 def test_remedy_has_a_button_for_the_affected_slots(api, page):
     remedy = "check the front-end, or `runctl exclude` the slots; an expert may `runctl declare-lost`"
     api.raise_alarm("slots_frontend_unreachable", Health.DEGRADED, remedy=remedy, slots=(2, 3, 7))

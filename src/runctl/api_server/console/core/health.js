@@ -73,6 +73,10 @@ function selectHeadline(report, hasLoss) {
   if (report.excluded.length && isCapturing) return ["warning", "!", describeExclusions(report)];
   if (status.isDelayed) return ["unknown", "?", "Waiting for the status"];
   if (hasLoss) return ["warning", "!", "Recovered, with a loss"];
+  const runningCount = report.partitions.filter(({ state }) => state === "running").length;
+  if (!report.open_dumps.length && runningCount && runningCount < report.partitions.length) {
+    return ["notice", "–", `Recording ${runningCount} of ${report.partitions.length} partitions`];
+  }
   return isCapturing ? ["ok", "✓", "Data is safe"] : ["notice", "–", "Healthy, not recording"];
 }
 
