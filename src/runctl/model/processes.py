@@ -48,6 +48,8 @@ class RolloutFailure(Struct, frozen=True):
     cause: str
     # `compute_trial_digest` of the declaration. It is empty in a record of release 0.3.0 or earlier.
     trial_digest: str = ""
+    # The generation that declared the version, or 0 if that is not known.
+    generation: int = 0
 
 
 class RolloutRecord(Struct, frozen=True):

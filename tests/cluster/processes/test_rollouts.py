@@ -121,3 +121,12 @@ def test_a_version_that_follows_more_slots_replaces_every_replica(cluster):
     declare_follower("0-7")
     wait_until(lambda: list_slot_counts() == [4, 4] and len(cluster.client.get_checkpoint("wider-1").unread) == 4, 60)
     assert not find_condition(cluster, "rollout_halted/wider")
+
+
+def test_the_remedy_of_a_halted_rollout_undoes_no_later_generation(cluster):
+    declare_processes(cluster, build_shell_process("halted", "exec sleep 1000"))
+    wait_for_replicas(cluster)
+    declare_processes(cluster, broken := build_shell_process("halted", "exit 1"))
+    assert "config rollback" in wait_until(lambda: find_condition(cluster, "rollout_halted/halted")).remedy
+    declare_processes(cluster, broken, build_shell_process("later", "exec sleep 1000"))
+    wait_until(lambda: "config rollback" not in find_condition(cluster, "rollout_halted/halted").remedy)

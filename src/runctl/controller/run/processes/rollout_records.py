@@ -5,17 +5,20 @@ import itertools
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.placement import build_template
 from runctl.controller.run.processes.rollouts import FollowerProgress, ReplicaObservation, RolloutTracker
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.health import Condition, Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.processes import EPOCHS_PER_TERM, ReplicaRecord, RolloutFailure, RolloutRecord, list_replica_names
-from runctl.model.spec import ProcessSpec
+from runctl.model.spec import ClusterSpec, ProcessSpec
 from runctl.protocol.processes import ProcessStatus, UnfinishedRollouts
 
 
@@ -43,6 +46,9 @@ class RolloutRecorder:
         self._versions = itertools.count(self._store.term * EPOCHS_PER_TERM + 1)
         # None until this term has assessed the rollouts.
         self._unfinished: UnfinishedRollouts | None = None
+        # By process name: the generation that declared its version, if this term has seen that `apply`.
+        self._generations: dict[str, int] = {}
+        self._store.mirror.get_view(SPEC).listeners.append(self._record_generations)
         self._agents.report_listeners.append(self._observe_statuses)
         self._store.mirror.get_view(REPLICAS).listeners.append(self._forget_replica)
 
@@ -59,6 +65,8 @@ class RolloutRecorder:
                 list(map(self._build_observation, names)),
                 self._membership.clock.time,
             )
+            if record.failure and process.name in self._generations:
+                record = replace(record, failure=replace(record.failure, generation=self._generations[process.name]))
             changes[process.name] = record
             if record == (self._view.get(process.name) or RolloutRecord()):
                 del changes[process.name]
@@ -96,10 +104,18 @@ class RolloutRecorder:
                     key=f"rollout_halted/{record.failure.version.name}",
                     health=Health.HEALTHY,
                     cause=_describe_failure(record.failure),
-                    remedy="return to the previous file with `runctl config rollback --expect-generation "
-                    f"{self._membership.spec.generation}`, or apply a corrected one",
+                    remedy=_describe_remedy(record.failure, self._membership.spec.generation),
                     subjects=(record.failure.replica,),
                 )
+
+    def _record_generations(self, _key: str, old: ClusterSpec | None, new: ClusterSpec | None) -> None:
+        if old is None or new is None or new.generation != old.generation + 1:
+            self._generations.clear()
+            return
+        old_versions = {process.name: build_template(process) for process in old.processes}
+        for process in new.processes:
+            if build_template(process) != old_versions.get(process.name):
+                self._generations[process.name] = new.generation
 
     def _get_usable_record(self, name: str) -> RolloutRecord:
         """A version cannot run again once its partition has been removed."""
@@ -134,4 +150,14 @@ def _describe_failure(failure: RolloutFailure) -> str:
     return (
         f"the rollout of process {failure.version.name} is halted, and its replicas return to the last good version, "
         f"because {failure.replica} failed: {failure.cause}"
+    )
+
+
+def _describe_remedy(failure: RolloutFailure, generation: int) -> str:
+    """`config rollback` undoes only the latest generation, which may have changed something else."""
+    if failure.generation == generation:
+        command = f"runctl config rollback --expect-generation {generation}"
+        return f"return to the previous file with `{command}`, or apply a corrected one"
+    return (
+        f"apply a file with a corrected or the last good version of {failure.version.name}; see `runctl config history`"
     )
