@@ -7,8 +7,9 @@ import time
 import pytest
 
 from runctl.model.formatting import format_duration, format_tick
-from runctl.model.ticks import to_seconds
+from runctl.model.ticks import MAX_TICK, to_seconds
 from runctl.sim.processes import is_process_alive
+from tests.cluster.store.test_older_store import repeat_until_accepted
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.declared_processes import (
     build_follower,
@@ -20,6 +21,8 @@ from tests.support.declared_processes import (
 )
 from tests.support.promises import finish_captures
 from tests.support.waiting import wait_until
+
+OUTAGE_DURATION_S = 12
 
 
 @pytest.fixture(scope="module")
@@ -168,3 +171,24 @@ def test_a_drain_judges_by_the_processes_that_still_run_on_the_server(cluster, t
     declare_processes(cluster, pinned | {"required": True})
     wait_for_blocker("required processes pinned-0")
     cluster.client.undrain_server("r4-s1")
+
+
+@pytest.mark.parametrize("fault", ["pause", "power-loss"])
+def test_an_absence_includes_the_outage_of_the_controllers(start_cluster, fault):
+    process = build_shell_process("builder", "exec sleep 1000", required=True, placement={"site": "surface"})
+    cluster = start_cluster(overrides={"processes": [process]})
+    replica = wait_for_replicas(cluster)["builder-0"]
+    cluster.wait_until_healthy()
+    number = cluster.client.start_run().number
+    targets = [f"server/{node.server.name}" for node in cluster.spec.list_controllers()]
+    targets = targets if fault == "power-loss" else [f"process/{node.name}" for node in cluster.spec.list_controllers()]
+    cluster.inject_fault(fault, *targets)
+    cluster.inject_fault("power-loss", f"server/{replica.server}")
+    time.sleep(OUTAGE_DURATION_S)
+    cluster.restore(*targets)
+
+    def measure_absence():
+        absences = repeat_until_accepted(lambda: cluster.client.get_run_record(number)).process_absences
+        return sum(to_seconds(item.end_tick - item.start_tick) for item in absences if item.end_tick != MAX_TICK)
+
+    wait_until(lambda: measure_absence() > OUTAGE_DURATION_S, 40)

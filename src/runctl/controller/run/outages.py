@@ -39,6 +39,8 @@ class OutageRecorder:
         self._send_time = 0.0
         # Without the detector time, a controller can store no tick, but it is not down.
         self._clockless_s = 0.0
+        # The last tick at which an earlier term is known to have worked. It is None until the store has been read.
+        self.previous_term_tick: Tick | None = None
 
     def list_keys(self) -> list[str]:
         return [CONTROLLER_TICK.prefix, REBUILD.prefix]
@@ -56,6 +58,8 @@ class OutageRecorder:
         elif values[REBUILD.prefix]:
             # The store was rolled back, so its tick gives the age of the copy. The recovery has its own events.
             start_tick = tick
+        if self.previous_term_tick is None:
+            self.previous_term_tick = start_tick
         puts = self._build_records(start_tick, Tick(tick - to_ticks(self._clockless_s)))
         puts[CONTROLLER_TICK.prefix] = CONTROLLER_TICK.encode(tick)
         self._sent_tick, self._send_time = tick, now

@@ -212,7 +212,8 @@ class RunTerm(ActiveTerm):
             agents,
             alerts.may_have_dump,
         )
-        absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents)
+        outages = OutageRecorder(store, membership, self._clock)
+        absences = AbsenceObserver(store, membership, self._clock, self._transitions, agents, outages)
         failures = FailureRecorder(store, membership, agents, absences.observe_failure)
         service = ProcessService(membership, self.router, agents, replicas, self.work, store.etcd)
         self._condition_sources += [source.list_conditions for source in (failures, service, self._followers, rollouts)]
@@ -221,14 +222,13 @@ class RunTerm(ActiveTerm):
         self.publisher.senders.append(rollouts.send_unfinished_rollouts)
         rejected_keys = RejectedKeyMonitor(membership, agents, cells, self._clock, self._network)
         self._condition_sources.append(rejected_keys.list_conditions)
-        recorders = self._create_periodic_recorders(agents)
+        recorders = self._create_periodic_recorders(agents, outages)
         return [rejected_keys, replicas, transitions, restart, failures, self._followers, *recorders]
 
-    def _create_periodic_recorders(self, agents: AgentTable) -> list[Reconciler]:
+    def _create_periodic_recorders(self, agents: AgentTable, outages: OutageRecorder) -> list[Reconciler]:
         dumps = CellReadiness(self.cells)
         triggers = TriggerReadiness(self.store, self.membership, agents, self._followers)
         live_time = LiveTimeRecorder(self.membership, self._clock, [dumps.build_summary, triggers.build_summary])
-        outages = OutageRecorder(self.store, self.membership, self._clock)
         return [live_time, PeriodicCommitter(self.store, [live_time, outages])]
 
     def _create_archive_reconciler(self, alerts: AlertRecorder) -> ArchiveReconciler:

@@ -1,11 +1,12 @@
 """Silence detection and readmission backoff. Time is passed in; nothing here does I/O."""
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 
 FIRST_BACKOFF_S = 3.0
 MAX_BACKOFF_S = 300.0
 # A server that works for this long after its backoff starts again from FIRST_BACKOFF_S.
 STABLE_PERIOD_S = 20.0
+MAX_STALL_COUNT = 1000
 
 
 class ObserverClock:
@@ -16,13 +17,21 @@ class ObserverClock:
         # The part of the latest step that did not count.
         self.latest_stall_s = 0.0
         self._previous_reading: float | None = None
+        # The time at the end of each recent stall, and its duration.
+        self._stalls: deque[tuple[float, float]] = deque(maxlen=MAX_STALL_COUNT)
 
     def advance(self, monotonic_time: float, max_step_s: float) -> None:
         if self._previous_reading is not None:
             elapsed_s = monotonic_time - self._previous_reading
             self.time += min(elapsed_s, max_step_s)
             self.latest_stall_s = max(0.0, elapsed_s - max_step_s)
+            if self.latest_stall_s:
+                self._stalls.append((self.time, self.latest_stall_s))
         self._previous_reading = monotonic_time
+
+    def compute_elapsed_time(self, start_time: float) -> float:
+        """Return the seconds since `start_time`, with the stalls. What was read after a stall may be from its start."""
+        return self.time - start_time + sum(stall_s for end_time, stall_s in self._stalls if end_time >= start_time)
 
 
 class SilenceDetector:

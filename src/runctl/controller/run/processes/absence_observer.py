@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.run.outages import OutageRecorder
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.lost_servers import is_responsive
 from runctl.controller.run.processes.transition_reports import TransitionReports
@@ -23,6 +24,9 @@ from runctl.protocol.processes import FailureReport, ProcessState, ProcessStatus
 from runctl.runs.absences import MAX_ABSENCE_COUNT, AbsenceTracker, ReplicaObservation, list_requirements
 from runctl.runs.change import ControlChange
 
+# It joins the time before this process started to the absence that the process has observed itself.
+PROCESS_START_MARGIN_S = 0.1
+
 
 @dataclass(eq=False)
 class AbsenceObserver:
@@ -31,6 +35,7 @@ class AbsenceObserver:
     _clock: DetectorClock
     _transitions: TransitionReports
     _agents: AgentTable
+    _control_plane_outages: OutageRecorder
 
     def __post_init__(self) -> None:
         self._tracker = AbsenceTracker()
@@ -38,6 +43,8 @@ class AbsenceObserver:
         # The detector clock minus the monotonic clock. Reading the former for each report would cost too much.
         self._clock_offset: int | None = None
         self._needs_scan = True
+        # The replicas at the start of this term, until their agents have had the time to be heard.
+        self._initial_replicas = list(self._agents.replicas.values())
         # Their ticks are still those of the monotonic clock.
         self._outages: deque[ProcessAbsence] = deque(maxlen=MAX_ABSENCE_COUNT + 1)
         self._agents.report_listeners.append(
@@ -66,7 +73,7 @@ class AbsenceObserver:
             return
         membership, agent = self._membership, self._agents.find_agent(old.server)
         if agent and not is_responsive(membership, agent):
-            time = self._loop.time() - (membership.clock.time - agent.last_heartbeat_time)
+            time = self._loop.time() - membership.clock.compute_elapsed_time(agent.last_heartbeat_time)
             status = ProcessStatus(name=old.name, kind=NodeKind.DECLARED, server=old.server, state=ProcessState.UNKNOWN)
             tick = Tick(self._clock_offset + to_ticks(time))
             self._tracker.add_observation(old.name, ReplicaObservation(tick, describe_absence(status)))
@@ -89,7 +96,32 @@ class AbsenceObserver:
             self._tracker.add_outage(
                 replace(outage, start_tick=start_tick, end_tick=Tick(end_tick + change.spec.grid_ticks))
             )
+        self._observe_unheard_agents(present_tick)
         self._tracker.update_runs(change, present_tick)
+
+    def _observe_unheard_agents(self, present_tick: Tick) -> None:
+        """An agent that this process has never heard may have been silent since the previous term."""
+        clock, start_tick = self._membership.clock, self._control_plane_outages.previous_term_tick
+        if start_tick is None or not self._initial_replicas:
+            return
+        end_tick = Tick(present_tick - to_ticks(clock.compute_elapsed_time(0.0) - PROCESS_START_MARGIN_S))
+        unheard = [
+            replica
+            for replica in self._initial_replicas
+            if (agent := self._agents.find_agent(replica.server))
+            and agent.incarnation is None
+            and start_tick < end_tick
+        ]
+        self._initial_replicas = []
+        for replica in unheard:
+            is_replaced = self._agents.replicas.get(replica.name) != replica
+            if is_replaced or clock.time > self._membership.timing.agent_timeout_s:
+                status = ProcessStatus(
+                    name=replica.name, kind=NodeKind.DECLARED, server=replica.server, state=ProcessState.UNKNOWN
+                )
+                self._tracker.add_outage(ProcessAbsence(replica.name, start_tick, end_tick, describe_absence(status)))
+            else:
+                self._initial_replicas.append(replica)
 
     def _observe_replicas(self, names: Iterable[str]) -> None:
         if self._clock_offset is None:
@@ -98,7 +130,7 @@ class AbsenceObserver:
             status, time = self._agents.get_replica_status(name), self._loop.time()
             if status.server and (agent := self._agents.find_agent(status.server)):
                 if status.state is ProcessState.UNKNOWN:
-                    time -= self._membership.clock.time - agent.last_heartbeat_time
+                    time -= self._membership.clock.compute_elapsed_time(agent.last_heartbeat_time)
                 elif not self._agents.has_reported(status.server):
                     continue
             run_number = status.run_state.run_number if status.run_state else None
