@@ -6,7 +6,7 @@
 
 **Cause:** Routes trusted the server's copy of the configuration, which only etcd updates.
 
-**Fix:** Before any status 404, the server asks etcd whether its copy is current, and otherwise answers 503 with both causes. Replies that come from the configuration alone get `Runctl-Partial` while etcd is unreachable.
+**Fix:** Before a `GET` gives status 404, the server asks etcd whether its copy is current, and otherwise answers 503 with both causes. Replies that come from the configuration alone get `Runctl-Partial` while etcd is unreachable.
 
 **Test:** `tests/unit/api/test_outdated_spec.py`.
 

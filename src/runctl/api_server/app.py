@@ -101,7 +101,8 @@ async def _handle_not_found(request: Request, error: NotFoundError) -> Response:
     context: ApiContext = request.app.state.context
     generation = context.spec.generation
     with contextlib.suppress(StoreUnavailableError):
-        if await context.is_spec_current():
+        # A command that needs etcd has read it already, and `store recover` must work without it.
+        if request.method != "GET" or await context.is_spec_current():
             return build_error_response(error)
     message = f"etcd has not confirmed that generation {generation} is the newest configuration; by that one: {error}"
     return build_error_response(UnavailableError(message))

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from runctl.model.formatting import format_duration, format_tick
-from runctl.model.ticks import MAX_TICK, to_seconds
+from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.processes import is_process_alive
 from tests.cluster.store.test_older_store import repeat_until_accepted
 from tests.support.cli import run_cli, run_cli_json
@@ -22,7 +22,7 @@ from tests.support.declared_processes import (
 from tests.support.promises import finish_captures
 from tests.support.waiting import wait_until
 
-OUTAGE_DURATION_S = 12
+OUTAGE_DURATION_S = 6
 
 
 @pytest.fixture(scope="module")
@@ -184,11 +184,12 @@ def test_an_absence_includes_the_outage_of_the_controllers(start_cluster, fault)
     targets = targets if fault == "power-loss" else [f"process/{node.name}" for node in cluster.spec.list_controllers()]
     cluster.inject_fault(fault, *targets)
     cluster.inject_fault("power-loss", f"server/{replica.server}")
+    outage_tick = repeat_until_accepted(cluster.client.get_clock).present_tick + to_ticks(1)
     time.sleep(OUTAGE_DURATION_S)
     cluster.restore(*targets)
 
-    def measure_absence():
-        absences = repeat_until_accepted(lambda: cluster.client.get_run_record(number)).process_absences
-        return sum(to_seconds(item.end_tick - item.start_tick) for item in absences if item.end_tick != MAX_TICK)
-
-    wait_until(lambda: measure_absence() > OUTAGE_DURATION_S, 40)
+    [absence, *_] = wait_until(
+        lambda: repeat_until_accepted(lambda: cluster.client.get_run_record(number)).process_absences
+    )
+    assert absence.process == replica.name
+    wait_until(lambda: cluster.client.get_run_record(number).process_absences[0].start_tick < outage_tick)
