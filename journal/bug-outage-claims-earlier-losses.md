@@ -13,3 +13,9 @@ time in the ring, and the writers need a moment to resume.
 the tracker no reply at all. A process that starts during an outage is in that state, and needs the margin.
 
 **Cost.** None.
+
+**The 3 s after an outage.** They also excused full disks: in the simulation, 2.4 s of a `storage_full` loss was `frontend_down`. A writer that can read the front-end again but lacks
+storage or capacity now ends its outage 0.5 s later. The test is in `tests/simulation/test_outage_margin.py`.
+
+That file also has an expected failure for writers that are paused or dead as the outage ends. Nobody then sees when the front-end returned. Evidence comes only every few
+seconds, so a shorter margin would call the end of every real outage `ring_overrun`.

@@ -12,6 +12,8 @@ from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, ceil_to_grid
 # An outage begins up to this long before its first evidence, but not before the last usable reply. Reads resume up to
 # this long after its last evidence.
 OUTAGE_MARGIN_S = 3.0
+# A writer that can read again needs this long for the oldest ticks, which may be of a dump that full disks still take.
+RESUME_DELAY_S = 0.5
 
 
 class OutageTracker:
@@ -41,3 +43,25 @@ class OutageTracker:
 def select_latest_outage(ranges: Iterable[TickRange | None]) -> TickRange | None:
     """Return the range that ends last, and of several such the longest."""
     return max(filter(None, ranges), key=lambda ticks: (ticks[1], -ticks[0]), default=None)
+
+
+class OutageLimit:
+    """Ends an outage early for a writer that can read the front-end again, and could not save for another cause.
+
+    The margin after an outage is for writers to resume. Without this, it would also excuse full or failed storage.
+    """
+
+    def __init__(self) -> None:
+        self._end_tick = MAX_TICK
+
+    def record_state(self, has_frontend_fault: bool, can_save: bool, expiring_tick: Tick, grid_ticks: int) -> None:
+        if has_frontend_fault:
+            self._end_tick = MAX_TICK
+        elif not can_save:
+            self._end_tick = min(self._end_tick, ceil_to_grid(expiring_tick + to_ticks(RESUME_DELAY_S), grid_ticks))
+
+    def limit_range(self, outage_range: TickRange | None) -> TickRange | None:
+        # A limit before the outage is from an earlier one.
+        if outage_range is None or self._end_tick <= outage_range[0]:
+            return outage_range
+        return outage_range[0], min(outage_range[1], self._end_tick)

@@ -12,6 +12,7 @@ from itertools import groupby
 from operator import attrgetter
 
 from runctl.frontend.client import READ_TIMEOUT_S
+from runctl.frontend.outages import OutageLimit
 from runctl.log.requests import LogRequest
 from runctl.log.writer import Batch, LogWriter
 from runctl.model.chunks import Chunk
@@ -132,6 +133,7 @@ class SlotCapture:
         self._active_streams: set[Stream] = set()
         # The ring's oldest tick when this writer last did not lack capacity.
         self._capacity_tick: Tick | None = None
+        self._outage_limit = OutageLimit()
         self._peak_age_ticks, self._min_headroom_ticks = 0, int(MAX_TICK)
 
     def set_assignment(self, slot: AssignedSlot, lease: Lease) -> None:
@@ -371,6 +373,13 @@ class SlotCapture:
             ProxyClaim(demand.stream, (demand.start_tick, demand.end_tick), self.lease.epoch, overdue_time)
         )
         return self.proxy_claims[-1]
+
+    def set_outage_range(self, outage_range: TickRange | None, present_tick: Tick) -> None:
+        """Call this after `state` and `frontend_fault` have been set."""
+        if outage_range:
+            expiring_tick, can_save = Tick(present_tick - self._ring_depth_ticks), self.state is CaptureState.CAPTURING
+            self._outage_limit.record_state(self.frontend_fault is not None, can_save, expiring_tick, self._grid_ticks)
+        self.outage_range = self._outage_limit.limit_range(outage_range)
 
     def record_overruns(self, oldest_tick: Tick) -> None:
         """Record the requested ticks that have left the ring."""

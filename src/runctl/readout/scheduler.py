@@ -456,5 +456,5 @@ class ReadScheduler:
     def _record_overruns(self, source: FrontendSource) -> None:
         expired_tick = source.client.get_expired_tick()
         for capture in source.captures:
-            capture.outage_range = source.client.find_outage_range(capture.spec)
+            capture.set_outage_range(source.client.find_outage_range(capture.spec), source.client.get_present_tick())
             capture.record_overruns(expired_tick)

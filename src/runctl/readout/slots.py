@@ -155,7 +155,6 @@ class CaptureSet:
             capture.min_priority = storage.min_priority
             frontend = self.scheduler.get_frontend(capture)
             capture.frontend_fault = frontend.get_slot_fault(capture.spec)
-            capture.outage_range = frontend.find_outage_range(capture.spec)
             if capture.frontend_fault and capture.frontend_fault.blocks_reading:
                 state = CaptureState.FRONTEND_UNREACHABLE
             elif not storage.has_copyset:
@@ -172,6 +171,7 @@ class CaptureSet:
                 # Between runs, a standby would otherwise go on for up to two seconds without testing the front-end.
                 self.peers.request_report()
                 self.changed.notify()
+            capture.set_outage_range(frontend.find_outage_range(capture.spec), frontend.get_present_tick())
 
     def _take_slot(self, slot: AssignedSlot) -> None:
         lease = next(lease for lease in slot.leases if lease.writer == self.writer)
