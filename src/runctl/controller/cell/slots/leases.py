@@ -44,6 +44,8 @@ from runctl.node.signals import Broadcast
 from runctl.protocol.leases import ReportProgress
 
 SPREAD_DELAY_S = 1.0
+# A controller that has started this recently, and has heard no readout process, may only have booted before them.
+COLD_START_TIMEOUT_S = 30.0
 # In an overloaded cluster every slot is behind. At most this many in each check interval go before all other work.
 MAX_ENDANGERED_COUNT = 16
 
@@ -130,7 +132,7 @@ class LeaseReconciler:
         self._server_block_times: dict[str, float] = {}
         self._arrival_time = self._clock.time
         # When a process could last be given slots.
-        self._candidate_time = self._clock.time
+        self._candidate_time = max(self._clock.time, COLD_START_TIMEOUT_S)
         # `_refresh_cluster` keeps these three current.
         self._can_place, self._view = False, ControllerView.INCOMPLETE
         self._storage_nodes = list_storage_nodes(membership, get_directives())
