@@ -125,11 +125,19 @@ Files that the table omits only gained tests or stubs, or lost an `xfail` mark.
 | `simulation/test_move_results.py` | A controller is killed in a rebalance, instead of a prepared record | Stricter |
 | `unit/controller/test_archive_recovery_order.py` | Checked the catalogue only after the removal of duplicates | **Weaker, restored.** It passed without the wait for inventories. |
 | `unit/controller/test_damaged_release_records.py` | A record that nothing verifies lets no tick be trimmed | Stricter. The old expectation remains for the ranges that it claims. |
+| `simulation/test_lease_succession.py` | An expected failure moved here, and waits until the writers have the run | Was wrong: `run start` would not yet have confirmed the run. Stricter: four cases instead of one. |
+| `simulation/test_writer_restarts.py` | Reserves no epochs; the polled test has 6 ms again, and two seeds | Stricter. Its four tests of a busy controller also passed once with reserved epochs. |
+| `simulation/oracle.py`, `sim/audit/log_assembly.py`, `unit/controller/test_grants.py` | A lease's reserved epochs count as listed | As strict. The oracle also requires one incarnation per epoch. |
+| `simulation/faults.py` | One more fault | Stricter. A seed draws other faults than before. |
+| `simulation/test_missed_fence.py` | Every restart count on both streams | Stricter |
+| `simulation/test_loan_forecasts.py` | The new test of an isolated slot stops the lender's controllers during the crashes | As strict. That only sets up the slot without an owner, and the test fails without its fix. |
+| `unit/controller/test_archive_stalls.py` | Runs the new check of losses before a deletion | As strict |
+| `unit/storage/test_log_format.py` | The newer version is 4 | As strict |
 
 ## Promises
 
 Commit 71c5452c weakened one promise in `docs/guarantees.md`: an alert got only the ticks that stay in the ring long enough to be read, instead of
-every tick that the rings still hold. That page's new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
+every tick that the rings still hold. Commit 7ab8f56b restored the sentence. That page's new statement that a follower's epochs never decrease holds over HTTP only with `min_epoch` or `epochs`.
 These statements in other pages are weaker than in 0.3.0:
 
 | Page | 0.3.0 | 0.3.1 |
