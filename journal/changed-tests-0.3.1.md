@@ -115,7 +115,7 @@ file has that result under "Without the fix".
 | `simulation/test_followers.py`, `test_pending_reads.py`, `alert_path.py`, `support/memory_store.py`, `support/scheduling.py`, `unit/sdk/test_slot_follower.py`, `unit/controller/test_follower_lag.py`, `test_trigger_readiness.py` | Stubs, helpers and new cases | As strict |
 | `unit/api/test_alert_acknowledgement.py`, `test_run_commands.py`, `test_unavailable_cell.py`, `unit/etcd/test_format.py` | Imports and new tests | As strict |
 
-### Changes after 814e0808
+### Changes after 814e0808, up to 48c22fc8
 
 Files that the table omits only gained tests or stubs, or lost an `xfail` mark.
 
@@ -132,6 +132,7 @@ Files that the table omits only gained tests or stubs, or lost an `xfail` mark.
 | `simulation/test_missed_fence.py` | Every restart count on both streams | Stricter |
 | `simulation/test_loan_forecasts.py` | The new test of an isolated slot stops the lender's controllers during the crashes | As strict. That only sets up the slot without an owner, and the test fails without its fix. |
 | `unit/controller/test_archive_stalls.py` | Runs the new check of losses before a deletion | As strict |
+| `simulation/loaded_dump.py`, `test_overload.py`, `test_loan_forecasts.py` | Count leases instead of epochs | As strict. Every lease takes exactly four epochs, and the limits are the same. |
 | `unit/storage/test_log_format.py` | The newer version is 4 | As strict |
 
 ## Promises
