@@ -211,7 +211,15 @@ async def _plan_transition(
     change = ControlChange(control, spec, context.clock.get_confirmed_tick(), principal.name)
     apply_spec_change(change, old_spec, saved_ticks)
     transaction = change.build_transaction(control_revision)
-    return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, transaction.puts)
+    puts = {**transaction.puts, **_build_directive_puts(directives or Directives(), old_spec, spec)}
+    return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, puts)
+
+
+def _build_directive_puts(directives: Directives, old_spec: ClusterSpec, spec: ClusterSpec) -> dict[str, bytes]:
+    """Keep the drains of servers that are in both specs. Releases up to 0.3.0 have left those of removed servers."""
+    kept_servers = old_spec.servers_by_name.keys() & spec.servers_by_name.keys()
+    obsolete_drains = {*directives.draining_servers, *directives.pending_drains} - kept_servers
+    return {DIRECTIVES.prefix: DIRECTIVES.encode(directives.remove_drains(obsolete_drains))} if obsolete_drains else {}
 
 
 async def _list_undrained_nodes(
