@@ -7,12 +7,11 @@ and the dump lost most of its window.
 
 **Cause.** The recovery adopted the control record with the highest `schedule_version`, but the versions of two installations are not comparable.
 
-**Fix.** The ticks of transitions are comparable, and never decrease along one history, except when a clock step rewinds them. The control record now keeps the highest rewound tick.
-The stored record stays if it has a later transition than the remembered one, or a later dump with an unknown number. The remembered runs and dumps are still added.
+**Fix.** The ticks of transitions are comparable, and never decrease along one history, except when a clock step rewinds them. The control record now keeps the highest rewound tick,
+and the latest acceptance of an alert. The stored record stays if it has a later transition or alert than the remembered one. The remembered runs and dumps are still added.
 
-**Not covered.** Both cases come from reading. A configuration has no tick, so an old agent's higher generation still replaces one that was applied on the new installation. And a dump
-alone does not protect the store's record if the old installation had already used its number.
+**Not covered.** From reading: a configuration has no tick, so an old agent's higher generation still replaces one that was applied on the new installation.
 
 **Test.** `tests/simulation/test_returning_installation.py`.
 
-**Cost.** One new optional field of the control record.
+**Cost.** Two new optional fields of the control record.

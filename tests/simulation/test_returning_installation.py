@@ -8,6 +8,7 @@ from runctl.model.control import ControlRecord, RunState
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.ticks import to_ticks
 from runctl.runs.change import ControlChange
+from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.restoration import is_superseded_branch
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
@@ -45,3 +46,13 @@ def test_record_whose_transitions_were_rewound_still_descends_from_the_stored_on
     change.take_tick()
     assert change.control.last_tick < stored.last_tick
     assert not is_superseded_branch(change.control, stored)
+
+
+def test_dump_alone_supersedes_a_record_that_has_used_its_number():
+    spec = build_spec(2, 4.0)
+    change = ControlChange(ControlRecord(last_dump_number=10), spec, to_ticks(1000), "operator")
+    record_alert(change, build_alert(spec, "new", "operator", None, to_ticks(1000), False))
+    stored = change.build_control()
+    earlier = ControlRecord(schedule_version=50, last_dump_number=20, last_tick=to_ticks(900))
+    assert is_superseded_branch(earlier, stored)
+    assert not is_superseded_branch(replace(stored, dumps={}), stored)

@@ -240,6 +240,8 @@ class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     last_tick: Tick = MIN_TICK
     # The highest value from which a step of the clock has moved `last_tick` back.
     rewound_tick: Tick = MIN_TICK
+    # The highest `accepted_tick` of any recorded alert.
+    last_alert_tick: Tick = MIN_TICK
     partitions: dict[str, PartitionRecord] = {}
     # The unsettled runs and dumps.
     runs: dict[RunNumber, RunRecord] = {}

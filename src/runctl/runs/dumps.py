@@ -96,6 +96,7 @@ def record_alert(change: ControlChange, alert: Alert) -> DumpNumber:
     ]
     dump = _extend_dump(change.spec, overlapping[-1], alert) if overlapping else _start_dump(change, alert)
     change.put_record(dump)
+    change.update_control(last_alert_tick=max(change.control.last_alert_tick, alert.accepted_tick))
     if not alert.is_drill:
         defer_later_exclusions(change, alert)
     change.alert_records.append(AlertRecord(alert, dump.number))

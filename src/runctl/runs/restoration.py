@@ -49,15 +49,17 @@ def compute_rebuild_tick(stored: ControlRecord, previous_tick: Tick | None) -> T
 
 
 def is_superseded_branch(seen: ControlRecord, stored: ControlRecord) -> bool:
-    """Return whether `stored` has a transition or dump that came after `seen`, whatever their versions are.
+    """Return whether `stored` has a transition or alert that came after `seen`, whatever their versions are.
 
     Suppose that a cluster is installed anew, and starts a run. A server of the old installation then returns with a
     higher `schedule_version`. Its record does not descend from the stored one, and adopting it would end the run.
     """
-    seen_tick = max(seen.last_tick, seen.rewound_tick)
-    return max(stored.last_tick, stored.rewound_tick) > seen_tick or any(
-        dump.number > seen.last_dump_number and dump.start_tick > seen_tick for dump in stored.dumps.values()
-    )
+    return _find_latest_tick(stored) > _find_latest_tick(seen)
+
+
+def _find_latest_tick(control: ControlRecord) -> Tick:
+    """Return a tick that no change to `control` decreases."""
+    return max(control.last_tick, control.rewound_tick, control.last_alert_tick)
 
 
 def settle_record(record: RecordT, end_tick: Tick) -> RecordT:
