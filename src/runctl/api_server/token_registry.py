@@ -22,6 +22,7 @@ from pydantic import Field
 from runctl.api.errors import UnauthenticatedError
 from runctl.api.schemas.tokens import Principal, ReplicaPrincipal, Role
 from runctl.api_server.context import ApiContext
+from runctl.api_server.replica_epochs import build_stale_epoch_error, read_current_replica, read_replica
 from runctl.api_server.revocation_check import LOOKUP_TIMEOUT_S, RevocationCheck
 from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.format import FORMAT_VERSION
@@ -77,10 +78,6 @@ def _require_valid_record(record: TokenRecord | None) -> TokenRecord:
     if record.revoked_by:
         raise UnauthenticatedError(f"token {record.name!r} was revoked; ask an expert for a new one")
     return record
-
-
-def _build_stale_epoch_error(replica: str, epoch: int) -> UnauthenticatedError:
-    return UnauthenticatedError(f"epoch={epoch} of process {replica} is stale: the replica was replaced or removed")
 
 
 class TokenRegistry:
@@ -161,9 +158,7 @@ class TokenRegistry:
     async def confirm_principal(self, principal: Principal) -> dict[str, int]:
         """Raise UnauthenticatedError unless etcd has the token as valid. Return compares that keep the answer true."""
         if isinstance(principal, ReplicaPrincipal):
-            replica, revision = await self._context.read_record(REPLICAS, principal.replica)
-            if replica is None or replica.epoch > principal.epoch:
-                raise _build_stale_epoch_error(principal.replica, principal.epoch)
+            _, revision = await read_current_replica(self._context, principal.replica, principal.epoch)
             return {REPLICAS.build_key(principal.replica): revision}
         if isinstance(principal, TokenPrincipal):
             stored, revision = await self._context.read_record(TOKENS)
@@ -176,14 +171,14 @@ class TokenRegistry:
         min_epoch = self._min_replica_epochs.get(claims.name, 0)
         if time.monotonic() >= self._next_epoch_lookup_time:
             try:
-                replica, _ = await self._context.read_record(REPLICAS, claims.name, timeout_s=LOOKUP_TIMEOUT_S)
+                replica, _ = await read_replica(self._context, claims.name, claims.epoch, LOOKUP_TIMEOUT_S)
             except StoreUnavailableError:
                 self._next_epoch_lookup_time = time.monotonic() + _EPOCH_LOOKUP_BACKOFF_S
             else:
                 min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
                 self._min_replica_epochs[claims.name] = min_epoch
         if claims.epoch < min_epoch:
-            raise _build_stale_epoch_error(claims.name, claims.epoch)
+            raise build_stale_epoch_error(claims.name, claims.epoch)
 
     async def _look_up_token(self, token: str) -> TokenRecord | None:
         signature, _, claims = token.partition(".")

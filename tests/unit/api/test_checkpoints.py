@@ -7,9 +7,16 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnauthenticatedError
+from runctl.api.errors import (
+    BadInputError,
+    CommandRefusedError,
+    NotFoundError,
+    OutcomeUnknownError,
+    UnauthenticatedError,
+)
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest
-from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
+from runctl.etcd.keys import SPEC
+from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.etcd.store import Transaction
 from runctl.model.followers import Checkpoint, assign_slots, redistribute_slots
@@ -46,6 +53,33 @@ def test_epoch_that_is_replaced_after_its_authentication_cannot_write(api, monke
         stale.save_checkpoint(CheckpointRequest(unread={0: [(99, MAX_TICK)]}, state='{"count":2}'))
     checkpoint = place_replica(api, 2).save_checkpoint(CheckpointRequest())
     assert (checkpoint.unread, checkpoint.state) == (POSITION, '{"count":1}')
+
+
+@pytest.mark.parametrize(
+    ("stored_epoch", "removed_epoch", "has_spec", "is_stale"),
+    [
+        (None, None, False, False),
+        (4, None, True, False),
+        (None, 4, True, False),
+        (None, 5, True, True),
+        (None, None, True, True),
+    ],
+    ids=["wiped", "rolled_back", "before_placement", "removed", "removed_by_0.3.0"],
+)
+def test_replica_is_refused_only_by_a_store_that_has_had_its_epoch(
+    api, stored_epoch, removed_epoch, has_spec, is_stale
+):
+    replica = place_replica(api, 5)
+    replica.failover_timeout_s = 0
+    puts = {REPLICA_EPOCH.prefix: REPLICA_EPOCH.encode(removed_epoch)} if removed_epoch else {}
+    deletes = [REPLICAS.build_key("dqm-0"), *([] if has_spec else [SPEC.prefix])]
+    api.run_coroutine(api.store.commit(Transaction({}, puts, deletes)))
+    if stored_epoch:
+        place_replica(api, stored_epoch)
+    with pytest.raises(UnauthenticatedError if is_stale else OutcomeUnknownError, match="epoch=5"):
+        replica.save_checkpoint(CheckpointRequest())
+    if not is_stale:
+        assert replica.get_slot_share().unread
 
 
 def test_bad_checkpoint_requests_are_refused_with_the_cause(api):

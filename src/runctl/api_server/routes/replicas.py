@@ -9,7 +9,6 @@ from runctl.api.errors import (
     CommandRefusedError,
     NotFoundError,
     OutcomeUnknownError,
-    UnauthenticatedError,
     UnavailableError,
 )
 from runctl.api.schemas.base import NormalizedName
@@ -19,6 +18,7 @@ from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
+from runctl.api_server.replica_epochs import read_current_replica
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
@@ -152,9 +152,7 @@ async def _commit_as_replica(
 ) -> None:
     principal = _require_replica(principal)
     for _ in range(_MAX_ATTEMPT_COUNT):
-        replica, revision = await context.read_record(REPLICAS, principal.replica)
-        if replica is None or replica.epoch != principal.epoch:
-            raise UnauthenticatedError(f"epoch={principal.epoch} is not the current one of process {principal.replica}")
+        replica, revision = await read_current_replica(context, principal.replica, principal.epoch)
         transaction = await build_transaction(replica)
         if not (transaction.puts or transaction.deletes):
             return
