@@ -35,3 +35,7 @@ must pass the schedule's tolerance check, and the trial has its racing clients a
 That trial of 100 faults shared its six cores with a simulation, and failed: five slots lost 0.25 s of a look-back as `ring_overrun`. Their owners on r1-s2 and
 r7-s2 were killed within 3 s, the second just after the alert. A further new owner went silent without a fault, and the cell's controller logged that it was starved.
 The next owner began 5.5 s after the alert.
+
+A second trial of 100 faults had its six cores to itself, on a machine with a load average of 50 to 80. A controller logged that it was starved within the first seconds.
+After about two minutes of faults, the cluster did not recover in four more, and the trial ended with a timeout and no audit. Writers went silent thousands of times without
+a fault, and the cells' controllers kept yielding their terms. What sustained that overload was not established. Trials of 25 faults passed three times on those cores.
