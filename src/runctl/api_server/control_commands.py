@@ -26,7 +26,7 @@ from runctl.protocol.runs import GetLogProgress
 from runctl.runs.change import ControlChange
 from runctl.runs.opened_slots import list_opened_slots
 from runctl.runs.tables import CONTROL
-from runctl.runs.transitions import SAVE_TIMEOUT_S, compute_process_timeout
+from runctl.runs.transitions import MAX_TRANSITION_COUNT, SAVE_TIMEOUT_S, compute_process_timeout
 from runctl.transport.errors import RefusedError, TransportError
 
 # Allows for a change of controller, which restarts the controller's timeouts.
@@ -151,12 +151,14 @@ async def wait_for_transition(
     context: ApiContext, partition: str, is_finished: Callable[[ControlRecord], bool]
 ) -> bool:
     """Return whether `is_finished` became true in time. It may be given a record from before the command."""
-    declared_timeout_s = compute_process_timeout(context.spec, [], partition)
+    declared_timeout_s = compute_process_timeout(context.spec, [], partition, MAX_TRANSITION_COUNT)
     if await _wait_for_control(context, is_finished, declared_timeout_s):
         return True
     # A replica that still runs another version may have a longer timeout.
     try:
-        timeout_s = compute_process_timeout(context.spec, await _read_replicas(context), partition)
+        timeout_s = compute_process_timeout(
+            context.spec, await _read_replicas(context), partition, MAX_TRANSITION_COUNT
+        )
     except StoreUnavailableError:
         return False
     return timeout_s > declared_timeout_s and await _wait_for_control(context, is_finished, timeout_s)
@@ -165,7 +167,7 @@ async def wait_for_transition(
 async def _wait_for_control(
     context: ApiContext, is_finished: Callable[[ControlRecord], bool], process_timeout_s: float
 ) -> bool:
-    timeout_s = 2 * max(SAVE_TIMEOUT_S, process_timeout_s) + WAIT_MARGIN_S
+    timeout_s = max(2 * SAVE_TIMEOUT_S, process_timeout_s + SAVE_TIMEOUT_S) + WAIT_MARGIN_S
     remaining_s = timeout_s
     while not await context.mirror.changed.wait_until(lambda: is_finished(get_mirrored_control(context)), remaining_s):
         # The timeout of a deferred transition starts when it takes effect.

@@ -39,23 +39,33 @@ MAX_PAUSE_COUNT = 200
 SAVE_TIMEOUT_S = 5.0
 # Added to the processes' own timeouts, so that their report normally arrives first.
 PROCESS_REPORT_MARGIN_S = 2.0
+# A rollover to other parameters that is paused at once is a stop, a scrap, a configure, a start and a pause.
+MAX_TRANSITION_COUNT = 5
 
 
 def get_partition_spec(spec: ClusterSpec, name: str) -> PartitionSpec:
     return next(partition for partition in spec.partitions if partition.name == name)
 
 
-def compute_process_timeout(spec: ClusterSpec, replicas: Iterable[ReplicaRecord], name: str) -> float:
-    """Return how long a transition of partition `name` waits for declared processes; 0 if none takes part."""
+def count_process_transitions(spec: ClusterSpec, partition: PartitionRecord) -> int:
+    """Return the number of consecutive transitions that a process gets time for, to reach `partition.target`."""
+    if partition.target.run_number is not None:
+        return MAX_TRANSITION_COUNT
+    # A change of run type or parameters is a scrap and then a configure.
+    return 2 if spec.run_types or partition.state is PartitionState.CONFIGURING else 1
+
+
+def compute_process_timeout(
+    spec: ClusterSpec, replicas: Iterable[ReplicaRecord], name: str, transition_count: int
+) -> float:
+    """Return how long `transition_count` transitions wait for the processes of partition `name`; 0 without any."""
     timeouts_by_order: dict[int, float] = {}
     for process in build_replica_specs(spec, replicas).values():
         if process.partition in (None, name) and (process.required or process.follows_run_state):
             timeouts_by_order[process.order] = max(
                 process.transition_timeout_s, timeouts_by_order.get(process.order, 0)
             )
-    # A change of run type is a scrap and then a configure.
-    step_count = 2 if spec.run_types else 1
-    return step_count * sum(timeouts_by_order.values()) + PROCESS_REPORT_MARGIN_S if timeouts_by_order else 0.0
+    return transition_count * sum(timeouts_by_order.values()) + PROCESS_REPORT_MARGIN_S if timeouts_by_order else 0.0
 
 
 def describe_degradation(partition: PartitionSpec, conditions: Sequence[Condition]) -> str:

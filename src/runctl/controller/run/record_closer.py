@@ -83,7 +83,7 @@ class RecordCloser:
             partition = change.control.get_partition(record.partition)
             # After a rollover, the transitions of later runs must not keep this one open.
             is_overdue = partition.run_number != record.number and elapsed_s > transitions.compute_process_timeout(
-                change.spec, change.replicas, record.partition
+                change.spec, change.replicas, record.partition, transition_count=1
             )
             if record.state is RunState.STOPPED or partition.finished_sequence == partition.sequence or is_overdue:
                 transitions.close_run(

@@ -107,13 +107,17 @@ class RunReconciler:
             return
         if self._transition_starts.get(name, (0, now))[0] != partition.sequence:
             self._transition_starts[name] = partition.sequence, now
-        timeout_s = transitions.compute_process_timeout(change.spec, change.replicas, name)
+        transition_count = transitions.count_process_transitions(change.spec, partition)
+        timeout_s = transitions.compute_process_timeout(change.spec, change.replicas, name, transition_count)
         report = self._transitions.get_report(name, partition.sequence)
         failures = list(report.failures) if report else []
         is_configuring = partition.state is PartitionState.CONFIGURING
         has_failed = is_configuring and any(failure.is_required for failure in failures)
         if timeout_s and not has_failed and (report is None or report.pending):
             if now - self._transition_starts[name][1] < timeout_s:
+                if not is_configuring:
+                    # The run that a rollover stops can close before the processes have started the next one.
+                    _record_process_failures(change, name, failures)
                 return
             # Configuring never succeeds without a report that every required process is ready.
             is_required = any(
@@ -123,17 +127,11 @@ class RunReconciler:
             names = format_names(report.pending) if report else "(unknown)"
             failures.append(ProcessFailure(names, f"no answer within {timeout_s:g} s", is_required))
         change.update_partition(name, finished_sequence=partition.sequence)
-        messages = [
-            f"process {failure.name}: {failure.cause}"
-            for failure in failures
-            if failure.is_required or not is_configuring
-        ]
         if is_configuring:
+            messages = [_format_failure(failure) for failure in failures if failure.is_required]
             transitions.finish_configuring(change, name, messages[:MAX_LISTED_FAILURE_COUNT])
-            return
-        for run in change.control.runs.values():
-            if messages and run.partition == name and run.state is not RunState.STOPPED:
-                change.put_record(add_process_failures(run, messages))
+        else:
+            _record_process_failures(change, name, failures)
 
     def list_conditions(self) -> list[Condition]:
         conditions = [
@@ -160,3 +158,16 @@ class RunReconciler:
             if partition.is_start_pending and partition.configure_failure
         )
         return conditions
+
+
+def _format_failure(failure: ProcessFailure) -> str:
+    return f"process {failure.name}: {failure.cause}"
+
+
+def _record_process_failures(change: ControlChange, name: str, failures: list[ProcessFailure]) -> None:
+    # More messages than a record lists would replace each other at every pass.
+    messages = [_format_failure(failure) for failure in failures[-MAX_LISTED_FAILURE_COUNT:]]
+    for run in change.control.runs.values():
+        is_recorded = set(messages).issubset(run.process_failures)
+        if not is_recorded and run.partition == name and run.state is not RunState.STOPPED:
+            change.put_record(add_process_failures(run, messages))
