@@ -16,6 +16,7 @@ class TransitionDriver:
         self._timeout_s = timeout_s
         self._in_flight: tuple[Transition, ProcessTarget] | None = None
         self.state = ProcessTarget()
+        self.is_scrapped = False
         self.deadline: float | None = None
 
     def build_request(self, desired: DesiredRunState, now: float) -> bytes | None:
@@ -45,6 +46,7 @@ class TransitionDriver:
         if reply != "ok":
             raise TransitionError(f"{transition} failed: {reply.removeprefix('error ')}")
         self.state, self._in_flight, self.deadline = next_state, None, None
+        self.is_scrapped = transition is Transition.SCRAP
 
     def check_deadline(self, now: float) -> None:
         if self._in_flight and self.deadline is not None and now >= self.deadline:

@@ -36,6 +36,8 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     software_version: str = ""
     epoch: int | None = None
     run_state: ProcessTarget | None = None
+    # `run_state` is `initial` after a `scrap`, and not because the process has just been launched.
+    is_scrapped: bool = False
     ports: dict[str, int] = {}
     # It is an API server that has started, and no longer serves connections.
     is_unresponsive: bool = False

@@ -89,7 +89,9 @@ class TransitionPlan:
             return (Transition.CONFIGURE, self._target) if must_become_ready else None
         step = plan_transition(status.run_state or ProcessTarget(), self._target)
         # An optional replica that is starting or replaying catches up by itself, and delays no other.
-        is_replaying = step is not None and step[0] is Transition.CONFIGURE and not self._is_configuring
+        # A rollover to another run type scraps and configures the others while the partition is running.
+        needs_configure = step is not None and step[0] is Transition.CONFIGURE
+        is_replaying = needs_configure and not self._is_configuring and not status.is_scrapped
         return step if process.required or (status.state is ProcessState.RUNNING and not is_replaying) else None
 
     def _find_failure(self, participant: Participant) -> str | None:
