@@ -111,6 +111,8 @@ def _build_id(document: dict[str, Any], is_new_detection: bool) -> str:
     """A GCN ID is unique only within its mission, and a `subsequent` notice repeats it for another detection."""
     digest = hashlib.sha256(json.dumps(document, sort_keys=True).encode()).hexdigest()[:24]
     identifier = _to_list(document.get("id") or document.get("_id") or digest)[0]
+    if not identifier or not str(identifier).strip():
+        identifier = digest
     parts = [document.get("mission"), identifier, document.get("trigger_time") if is_new_detection else None]
     alert_id = "/".join(str(part) for part in parts if part)
     return alert_id if alert_id.strip() and len(alert_id) <= MAX_ALERT_ID_LENGTH and alert_id.isprintable() else digest

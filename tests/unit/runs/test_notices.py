@@ -57,3 +57,11 @@ def test_unreadable_time_gives_a_warning_and_no_rejection(value):
 def test_other_content_is_rejected(content):
     with pytest.raises(ValueError, match="JSON"):
         decode_notice(content)
+
+
+@pytest.mark.parametrize("identifier", [[0], [""], [None], [" "], " "])
+def test_notices_with_a_blank_id_are_not_duplicates(identifier):
+    first, repeated, second = (
+        parse_sample("gcn", mission="SK", id=identifier, trigger_time=f"2030-03-0{day}T05:06:07Z") for day in (4, 4, 5)
+    )
+    assert first.id == repeated.id != second.id
