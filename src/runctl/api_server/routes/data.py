@@ -115,10 +115,12 @@ async def read_log(
     """
     _check_end_tick(context, end_tick)
     log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
-    if wait_s and slot in context.spec.slots_by_id:
-        log = await context.get_service(FollowerReads).watcher.wait_for_data(log_range, wait_s, include_pending)
-    else:
+    log = None
+    # A slot outside the configuration is refused at once, unless it was removed and has left a log.
+    if not wait_s or slot not in context.spec.slots_by_id:
         log = await _open_log(context, log_range)
+    if wait_s:
+        log = await context.get_service(FollowerReads).watcher.wait_for_data(log_range, wait_s, include_pending)
     blocks = []
     if log:
         async with context.get_service(ReadQueues).log_reads.admit_read():
