@@ -8,6 +8,7 @@ from playwright.sync_api import expect
 
 from runctl.model.ticks import to_seconds
 from tests.support.browser import click_button, click_link, confirm_command, select_page, submit_dialog
+from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize("is_connection_refused", [False, True])
@@ -103,3 +104,27 @@ def test_dump_that_starts_without_a_quorum_is_shown(api, page):
     page.reload()
     expect(page.get_by_role("status")).to_contain_text("Supernova dump (not numbered yet) in progress")
     expect(page.locator("#dumps article")).to_contain_text([" s left"])
+
+
+def test_second_dump_is_announced_while_the_first_is_open(api, page):
+    page.evaluate("""() => {
+        window.toneCount = 0;
+        window.OscillatorNode = class extends OscillatorNode {
+            start(time) { super.start(time); toneCount += 1; }
+        };
+    }""")
+    api.client.send_alert()
+    wait_until(lambda: page.evaluate("toneCount") == 4)
+
+    def add_dump(route):
+        status = api.client.get_status().model_dump(mode="json")
+        [first] = status["open_dumps"]
+        second = first | {
+            "number": None,
+            "start_tick": first["stop_tick"],
+            "stop_tick": str(int(first["stop_tick"]) + 1),
+        }
+        route.fulfill(json=status | {"open_dumps": [first, second]})
+
+    page.route("**/api/v1/status", add_dump)
+    wait_until(lambda: page.evaluate("toneCount") == 8, 15)

@@ -48,7 +48,10 @@ function collectAnnouncements() {
     ]),
   );
   if (status.isStale) announcements.set("stale", "The console has lost contact with the cluster");
-  if (status.value?.open_dumps.some((dump) => !dump.is_drill)) announcements.set("dump", "Supernova dump in progress");
+  for (const dump of status.value?.open_dumps ?? []) {
+    // A dump has no number until etcd records it.
+    if (!dump.is_drill) announcements.set(`dump ${dump.start_tick}`, "Supernova dump in progress");
+  }
   return announcements;
 }
 
