@@ -71,6 +71,13 @@ class Alarm(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def needs_notification(self, now: float) -> bool:
         return self.notified_change_count < self.change_count and not self.is_shelved(now)
 
+    def build_next_notification(self) -> "Alarm":
+        """Return the state that the webhook gets next: a raising or growth that it has missed precedes the clearing."""
+        has_missed_raising = self.cleared_time is not None and self.notified_change_count < self.change_count - 1
+        if has_missed_raising and self.shelved_until is None:
+            return replace(self, cleared_time=None, change_count=self.change_count - 1)
+        return self
+
     def get_state(self, now: float) -> AlarmState:
         if self.is_shelved(now):
             return AlarmState.SHELVED
@@ -106,7 +113,10 @@ def end_shelving(alarm: Alarm, now: float) -> Alarm:
     if alarm.shelved_until is None:
         return alarm
     alarm = replace(alarm, shelved_by=None, shelved_until=None, shelve_reason="", shelved_condition=None)
-    return _renew_alarm(alarm, now) if alarm.cleared_time is None else alarm
+    if alarm.cleared_time is None:
+        return _renew_alarm(alarm, now)
+    # The webhook gets only the clearing, and no raising that the shelving has suppressed.
+    return replace(alarm, notified_change_count=max(alarm.notified_change_count, alarm.change_count - 1))
 
 
 def _renew_alarm(alarm: Alarm, now: float) -> Alarm:

@@ -241,3 +241,31 @@ def test_pruner_keeps_the_newest_events_and_command_results(api):
     assert api.client.list_events() == events[-4:]
     assert sum(key.startswith(COMMANDS.prefix) for key in api.store.entries) == 4
     assert api.client.acquire_lock(request_id="r4") == lock
+
+
+def raise_and_clear_alarm(api):
+    api.conditions = [CONDITION]
+    wait_until(lambda: [alarm for alarm in api.client.list_alarms() if alarm.cleared_time is None])
+    api.conditions = []
+    wait_until(lambda: api.client.list_alarms()[0].cleared_time)
+
+
+def test_webhook_gets_the_raising_of_an_alarm_that_cleared_before_its_delivery(api, webhook):
+    webhook.status = 503
+    with run_alarm_reconciler(api):
+        raise_and_clear_alarm(api)
+        webhook.status = 200
+        wait_until(lambda: (CONDITION.key, "cleared") in webhook.accepted)
+    assert list(dict.fromkeys(webhook.accepted)) == [(CONDITION.key, "raised"), (CONDITION.key, "cleared")]
+
+
+def test_webhook_does_not_get_a_raising_that_was_shelved(api, webhook):
+    with run_alarm_reconciler(api):
+        raise_and_clear_alarm(api)
+        wait_until(lambda: (CONDITION.key, "cleared") in webhook.accepted)
+        api.client.shelve_alarm(CONDITION.key, 3600, "the rack is being replaced")
+        raise_and_clear_alarm(api)
+        webhook.accepted.clear()
+        api.client.unshelve_alarm(CONDITION.key)
+        wait_until(lambda: webhook.accepted)
+    assert set(webhook.accepted) == {(CONDITION.key, "cleared")}

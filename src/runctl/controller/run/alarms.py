@@ -202,10 +202,10 @@ class AlarmReconciler:
             for alarm in list(self._alarms.values.values()):
                 if spec.alarm_webhook_url is None or not alarm.needs_notification(time.time()):
                     continue
-                key = alarm.condition.key
-                is_sent = await post_alarm(spec.alarm_webhook_url, spec.name, alarm)
+                key, notification = alarm.condition.key, alarm.build_next_notification()
+                is_sent = await post_alarm(spec.alarm_webhook_url, spec.name, notification)
                 if is_sent and (current := self._alarms.get(key)):
-                    notified = replace(current, notified_change_count=alarm.change_count)
+                    notified = replace(current, notified_change_count=notification.change_count)
                     is_sent = await self._store_alarm(key, notified, {})
                 has_failed |= not is_sent
             if has_failed:
