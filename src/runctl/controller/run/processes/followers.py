@@ -253,7 +253,8 @@ class FollowerMonitor:
                 health=Health.HEALTHY,
                 cause=f"process {format_names(names)}: {first.cause}",
                 remedy=first.remedy or f"read its output with `runctl logs {names[0]}`",
-                subjects=tuple(names),
+                # Another remedy means another problem, so the alarm grows. A cause may only have a changing figure.
+                subjects=(*names, first.remedy) if first.remedy else tuple(names),
             )
 
     async def _delete_undeclared_records(self) -> None:

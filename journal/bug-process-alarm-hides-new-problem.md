@@ -1,0 +1,15 @@
+# An acknowledged `process_alarm` hid the process's next problem
+
+**Found by:** an independent model tester of the clients, from reading.
+
+**Symptom:** After the crew had acknowledged a listener's alarm about a skipped topic, a silent feed only changed its
+text.
+
+**Cause:** An alarm grows only with its severity, slots or subjects, and the subjects were the replicas' names.
+
+**Fix:** The remedy that the process gives is a subject too. The cause is not: one with a changing figure could then be
+neither acknowledged nor shelved. Each of the listener's problems has its own remedy.
+
+**Test:** `tests/unit/controller/test_process_alarms.py`.
+
+**Cost:** Such an alarm that is raised during the upgrade is announced once more.
