@@ -45,7 +45,9 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
             batch = await _read_saved_blocks(context, unread, request.wait_s)
     except TransportError as error:
         raise UnavailableError(str(error)) from error
-    return BlocksResponse([raise_epochs(block, request.epochs) for block in batch.blocks], batch.is_partial)
+    # A server that is cut off from etcd lacks the slots that were added since.
+    is_partial = batch.is_partial or not request.unread.keys() <= slots.keys()
+    return BlocksResponse([raise_epochs(block, request.epochs) for block in batch.blocks], is_partial)
 
 
 async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> SavedBatch:
