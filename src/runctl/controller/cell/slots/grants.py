@@ -39,7 +39,7 @@ def assign_writers(
             terms = writer, role_nodeset, replica_count
             kept = [lease for lease in current if (lease.writer, lease.nodeset, lease.replica_count) == terms]
             if kept and kept[0].epoch > min_epoch:
-                granted = replace(kept[0], role=role)
+                granted = Lease(kept[0].epoch, role, *terms, kept[0].successor_count)
             else:
                 granted = Lease(Epoch(last_epoch + 1), role, *terms, SUCCESSOR_EPOCH_COUNT)
             leases[granted.epoch] = granted
