@@ -5,10 +5,14 @@ import contextlib
 
 import pytest
 
-from runctl.etcd.keys import EVENTS, SLOTS
+from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import EVENTS, PENDING_EVENTS, SLOTS
+from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots, SlotOrigin
 from runctl.transport.errors import RefusedError, TransportError
-from tests.simulation.scenario import run_script
+from tests.simulation.health_checks import run_health_script
+from tests.simulation.scenario import run_script, wait_until
+from tests.simulation.virtual_cluster import use_two_replicas
 
 
 def read_origin(cluster):
@@ -61,3 +65,39 @@ def test_retry_of_an_unfinished_move_does_not_undo_a_newer_one():
         assert read_origin(cluster).server == move.target_server
 
     run_script(play_script)
+
+
+def move_slot(cluster, operator):
+    return operator.controller.call(MoveSlots([0], None, "operator", origins=[read_origin(cluster)]))
+
+
+async def kill_storage_node(cluster, _operator):
+    cluster.kill_node(cluster.read_slot_record(0).find_lease(WriterRole.OWNER).nodeset[0].node)
+
+
+@pytest.mark.parametrize("kills_controller", [False, True])
+@pytest.mark.parametrize(("kind", "cause_event"), [("failover", move_slot), ("copies_repaired", kill_storage_node)])
+def test_summary_event_survives_a_kill_just_before_it_is_written(kind, cause_event, kills_controller, monkeypatch):
+    async def play_script(cluster, operator):
+        record_event, recorded_kinds = TermStore.record_event, []
+
+        def record_or_kill(store, event_kind, *arguments, **options):
+            recorded_kinds.append(event_kind)
+            if kills_controller and event_kind == kind:
+                cluster.loop.call_soon(cluster.kill_node, store.controller_name)
+            else:
+                record_event(store, event_kind, *arguments, **options)
+
+        await operator.start_run()
+        await asyncio.sleep(5)
+        monkeypatch.setattr(TermStore, "record_event", record_or_kill)
+        await cause_event(cluster, operator)
+        await wait_until(lambda: kind in recorded_kinds, 120)
+        monkeypatch.setattr(TermStore, "record_event", record_event)
+        await asyncio.sleep(10)
+        events = [event for event in cluster.read_table(EVENTS).values() if event.kind == kind]
+        assert any(0 in event.slots for event in events)
+        assert any("controller" in event.message for event in events) == kills_controller
+        assert not cluster.read_table(PENDING_EVENTS)
+
+    run_health_script(play_script, edit_spec=use_two_replicas)

@@ -70,6 +70,7 @@ class ActiveTerm(ABC):
         async with asyncio.TaskGroup() as group:
             group.create_task(self.store.batches.run())
             group.create_task(self.store.monitor_reachability(self.membership.clock))
+            group.create_task(self.store.record_pending_events())
             # Each constructor adds its handlers and listeners before `activate` sends the desired state.
             reconcilers = await self._prepare_reconcilers(group, activate)
             self._condition_sources.append(lambda: list_controller_conditions(self.store, self.membership))

@@ -5,10 +5,12 @@ import logging
 import time
 from typing import Any
 
+from msgspec.structs import replace
+
 from runctl.controller.batching import BatchCommitter
 from runctl.controller.servers.detector import ObserverClock
 from runctl.etcd.event_outbox import EventOutbox
-from runctl.etcd.keys import CELL_TERMS, DIRECTIVES, EVENTS, TERM, TermRecord, build_event_key
+from runctl.etcd.keys import CELL_TERMS, DIRECTIVES, EVENTS, PENDING_EVENTS, TERM, TermRecord, build_event_key
 from runctl.etcd.mirror import Mirror, TableView
 from runctl.etcd.store import (
     ABSENT_REVISION,
@@ -17,6 +19,7 @@ from runctl.etcd.store import (
     StoreUnavailableError,
     Transaction,
     TransactionResult,
+    compute_prefix_end,
 )
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
@@ -54,6 +57,9 @@ class TermStore:
         self.controller_name = controller_name
         self.batches = BatchCommitter(self.commit)
         self._events = EventOutbox(mirror.store)
+        self._cell = cell
+        # By kind: the slots and servers of the commits that no summary has reported yet.
+        self._pending_events: dict[str, Event] = {}
         self.is_reachable = True
         # Setting this ends the term. The next one starts by recovering the store.
         self.is_rolled_back = False
@@ -82,20 +88,45 @@ class TermStore:
         return result
 
     def build_event_put(
-        self, kind: str, message: str, *, actor: str | None = None, **subjects: Any
+        self, kind: str, message: str, *, actor: str | None = None, is_pending: bool = False, **subjects: Any
     ) -> dict[str, bytes]:
         """Return an event for the transaction of the change that it reports, so that etcd has both or neither.
 
-        `subjects` are the optional fields of Event.
+        `subjects` are the optional fields of Event. If `is_pending`, the event is logged only by a later term, and only
+        if this one does not call `record_event` for `kind`. It gets the slots and servers of all calls until then.
         """
         event = self._build_event(kind, message, actor, subjects)
+        if is_pending:
+            old = self._pending_events.get(kind, event)
+            slots, servers = sorted({*old.slots, *event.slots}), sorted({*old.servers, *event.servers})
+            event = self._pending_events[kind] = replace(event, slots=tuple(slots), servers=tuple(servers))
+            return {self._build_pending_key(kind): PENDING_EVENTS.encode(event)}
         return {build_event_key(event): EVENTS.encode(event)}
 
     def record_event(self, kind: str, message: str, *, actor: str | None = None, **subjects: Any) -> None:
-        """Log an observation that no transaction stores. It is lost if this process dies before etcd has it."""
+        """Log a summary of several commits, in place of their pending event."""
         event = self._build_event(kind, message, actor, subjects)
         _log_event(event)
-        self._events.add_event(event)
+        self._pending_events.pop(kind, None)
+        self._events.add_event(event, self._build_pending_key(kind))
+
+    async def record_pending_events(self) -> None:
+        """Log the pending events of earlier terms."""
+        prefix = self._build_pending_key("")
+        while True:
+            try:
+                snapshot = await self.etcd.get_range(prefix, compute_prefix_end(prefix))
+                break
+            except StoreUnavailableError:
+                await asyncio.sleep(STORE_PROBE_INTERVAL_S)
+        for key, value, revision in snapshot.entries:
+            if value and revision < self._term_revision:
+                event = replace(PENDING_EVENTS.decode(value), time=time.time())
+                _log_event(event)
+                self._events.add_event(event, key)
+
+    def _build_pending_key(self, kind: str) -> str:
+        return PENDING_EVENTS.build_key("run" if self._cell is None else self._cell, kind)
 
     def _build_event(self, kind: str, message: str, actor: str | None, subjects: dict[str, Any]) -> Event:
         return Event(time=time.time(), kind=kind, actor=actor or self.controller_name, message=message, **subjects)

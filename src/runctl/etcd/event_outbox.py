@@ -24,12 +24,16 @@ class EventOutbox:
         self._store = store
         # The encoded events, by key.
         self._queue: dict[str, bytes] = {}
+        # By the key of a queued event: the key that its commit deletes.
+        self._pending_keys: dict[str, str] = {}
         self._delivery: asyncio.Task[None] | None = None
 
-    def add_event(self, event: Event) -> asyncio.Task[None]:
+    def add_event(self, event: Event, pending_key: str | None = None) -> asyncio.Task[None]:
         """Queue `event`. The returned task ends when the queue is empty, and outlives the caller's task group."""
         if len(self._queue) < MAX_QUEUED_EVENT_COUNT:
-            self._queue[build_event_key(event)] = EVENTS.encode(event)
+            self._queue[key := build_event_key(event)] = EVENTS.encode(event)
+            if pending_key:
+                self._pending_keys[key] = pending_key
         else:
             logger.warning("dropped %r, because %d events already wait for etcd", event, len(self._queue))
         if self._delivery is None or self._delivery.done():
@@ -39,7 +43,8 @@ class EventOutbox:
     async def _deliver_events(self) -> None:
         while self._queue:
             puts = dict(islice(self._queue.items(), MAX_EVENTS_PER_COMMIT))
-            transaction = Transaction(dict.fromkeys(puts, ABSENT_REVISION), puts)
+            deletes = sorted({self._pending_keys.pop(key) for key in puts if key in self._pending_keys})
+            transaction = Transaction(dict.fromkeys(puts, ABSENT_REVISION), puts, deletes)
             # A refusal means that an earlier attempt was applied.
             while (await self._store.commit(transaction)).outcome is Outcome.UNKNOWN:
                 await asyncio.sleep(RETRY_INTERVAL_S)

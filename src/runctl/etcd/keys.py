@@ -88,6 +88,8 @@ ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)
 TRIMS = Table(LIVE_PREFIX + "trims/", Tick)
 # Keyed by microseconds since the Unix epoch and a random suffix.
 EVENTS = Table(HISTORY_PREFIX + "events/", Event)
+# Keyed by cell and kind: what the next controller logs if this one never writes its summary of several commits.
+PENDING_EVENTS = Table(LIVE_PREFIX + "pending_events/", Event)
 
 
 # The live keys in key order are the run controller's own, then EXTENTS and SLOTS, then those that all watch.

@@ -44,6 +44,14 @@ class MoveEventBuilder:
             puts |= self._build_event_put(
                 "slots_moved", message, actor=actor, slots=slots, servers=(*sources, *targets)
             )
+        if moves := [change for change in all_changes if change.source and change.target]:
+            puts |= self._build_event_put(
+                "failover",
+                "slots changed owner; the lowest headroom is unknown, because their controller was replaced",
+                is_pending=True,
+                slots=tuple(change.slot for change in moves),
+                servers=self._list_servers(writer for change in moves for writer in (change.source, change.target)),
+            )
         return puts
 
     def _list_servers(self, writers: Iterable[Writer | None]) -> list[str]:

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from runctl.controller.batching import EventPart
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.cell.storage.copy_health import CopyConditionCache
 from runctl.controller.cell.storage.inventory import InventoryTracker
@@ -181,7 +182,8 @@ class RepairReconciler:
         included = limit_extent_changes(committed, sorted(changes))
         extents = replace_extents(committed, list_extent_ranges(included), included)
         next_tick = window.end_tick if len(included) == len(changes) else included[-1].end_tick
-        commit = self._slots.commit_change(self._slots.get_record(slot), {stream: extents})
+        event_part = EventPart(self._transfers.build_pending_event, slot)
+        commit = self._slots.commit_change(self._slots.get_record(slot), {stream: extents}, event_part=event_part)
         commit.add_done_callback(lambda _: self._queue_commit(log, next_tick))
 
     def _list_targets(self, part: Replication) -> list[StorageNode]:

@@ -123,6 +123,18 @@ class TransferScheduler:
             self._store.record_event("copies_repaired", message, slots=slots, servers=servers)
             self._repaired_slots.clear()
 
+    def build_pending_event(self, _slots: list[SlotId]) -> dict[str, bytes]:
+        """Return the put that lets the next controller log the copies that `record_repairs` has not logged yet."""
+        if not self._repaired_slots:
+            return {}
+        return self._store.build_event_put(
+            "copies_repaired",
+            f"copied extents to servers {format_names(sorted(self._repaired_slots))} before a change of controller",
+            is_pending=True,
+            slots=tuple(slot for slots in self._repaired_slots.values() for slot in slots),
+            servers=tuple(self._repaired_slots),
+        )
+
     def _get_inputs(self) -> PlanInputs:
         return PlanInputs(self._tracker.snapshot, self._store.control.is_dump_in_progress)
 
