@@ -23,4 +23,8 @@ a limit of 5%.** In a trial of 100 s with 6.7%, each duplicate was matched with 
 | A pause of either writer's server | 1.0% |
 
 No single cause stands out. A report that TCP must retransmit arrives after 0.2 s, and a standby takes over after 0.15 s, so fewer duplicates would need a slower
-takeover. That was not tried. The limit was set for `lab`, where each stall hits far fewer of the writers: on `small`, standbys saved 10% of all data first.
+takeover. The limit was set for `lab`, where each stall hits far fewer of the writers: on `small`, standbys saved 10% of all data first.
+
+A slower takeover was then tried: with `TOLERATED_ALARM_COUNT` at 0, every false alarm lengthens the standby delay. Trials of 90 s on 3 cores had 5.6% duplicates with it and
+5.6% without it, one each, and other tests ran beside the first. It was dropped. So the bug is open. It costs disk space and no data. The expected failure is
+`test_noise_benchmark_saves_little_data_twice`, which is not strict, because one trial had 4.5%.

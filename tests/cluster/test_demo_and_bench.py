@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from runctl.sim.bench.noise import MAX_DUPLICATE_FRACTION
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.processes import is_process_alive
 from tests.support.cli import run_cli, run_cli_json
@@ -51,6 +52,13 @@ def test_failover_benchmark_measures_the_orphaned_slots(tmp_path, name, options,
     assert 0 < trial["cluster_cores"] <= result["conditions"]["core_count"] + 1
     assert 0 < trial["peak_unsaved_age_s"] <= 10 - trial["min_ring_headroom_s"] < 10
     assert result["conditions"]["dump_duration_s"] == 3
+
+
+@pytest.mark.xfail(strict=False, reason="on `small`, standbys save over 5% of the data again in most noise trials")
+def test_noise_benchmark_saves_little_data_twice(tmp_path):
+    options = ["--profile", "small", "--duration", "45s", "--seed", 90417, "--directory", tmp_path]
+    [trial] = run_cli_json(None, "bench", "noise", *options, timeout_s=300)["trials"]
+    assert trial["duplicate_fraction"] <= MAX_DUPLICATE_FRACTION
 
 
 def test_transitions_benchmark_reports_each_latency(tmp_path):
