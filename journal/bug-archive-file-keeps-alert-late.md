@@ -12,5 +12,9 @@
 - To keep `alert_late` everywhere blames the sender for a loss of the cluster's, which was the bug that the change of reason fixed.
 - To archive only once no delayed alert can exist needs an answer from every agent. One server that is down would stop all trims, and storage would fill.
 - To rewrite the file changes its SHA-256, and cannot reach the copies that are off site.
+- To wait for the agents only for a bounded time narrows the window, but any longer outage has the same result.
+
+No other fix exists. When the file is written, a history in which a cut-off agent holds a timely alert looks the same as one in which it holds none. The right reason
+differs between the two, so a file that is written before that agent answers is wrong in one of them, unless it gives no reason at all.
 
 **Test.** `test_reasons_of_a_dump_that_can_be_archived_are_final` is expected to fail.

@@ -20,14 +20,4 @@ etcd before any run controller had been elected, when the API still answers 503,
 
 **Cost.** One new daemon request, and up to three file syncs for each schedule version, in parallel with the controller's own. The latency was not measured.
 
-## Still open: unacknowledged data can replace a forgotten gap
-
-A node that was down when a gap was committed can hold one unacknowledged copy of those ticks. If etcd and the cell's controllers all
-forget the gap, the rebuild finds that copy. Saved data whose second copy was on a replaced disk looks exactly the same on all disks, so
-with today's files any rule that keeps the gap also discards saved data. The data is what the front-end sent, so taking it is the safe choice.
-
-The same missing record makes an unarchived loss come back as `ring_overrun`, whatever its reason was
-(the last test of `tests/cluster/store/test_history_after_recovery.py`).
-
-A fix is possible: storage nodes would have to sync each committed gap with its reason. That is a new record type in the log files, in fences
-and inventories, and in repair, and a gap could no longer be committed while disks are full. It was not attempted.
+The losses that such a rollback forgets have [their own entry](bug-rollback-forgets-losses.md).

@@ -47,7 +47,7 @@ def test_stop_survives_a_blackout_that_rolls_back_every_disk_that_had_synced_it(
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="unacknowledged data replaces an untrimmed gap if etcd and the cell's controllers have both forgotten it",
+    reason="unacknowledged data replaces an untrimmed gap if etcd, controllers and agents have all forgotten it",
 )
 def test_unacknowledged_data_does_not_replace_a_forgotten_gap():
     decision = decide_log(STEADY, build_answers("ab", STEADY, 20), **EXPIRED_HOLE)

@@ -18,6 +18,7 @@ from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.failure_log import FailureLog
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import CLIENT_CONFIG_FILE, AgentSettings
+from runctl.agent.loss_records import LossRecords
 from runctl.agent.monitor_protocol import ActiveDump, Launch, ProcessIdentity, list_socket_addresses
 from runctl.agent.output import get_output_path, read_output
 from runctl.agent.ports import PortAllocator
@@ -135,6 +136,7 @@ class Agent:
         router.add(GetCachedSpec, self._get_cached_spec)
         router.add(CheckCredentials, self._credentials.check_credentials)
         self._relay.add_handlers(router)
+        LossRecords(self._settings.server_directory).add_handlers(router)
         self._handle_signals()
         supervision = SupervisionContext(
             settings=self._settings,

@@ -157,6 +157,9 @@ def archive_incomplete_dump(cluster):
     verification = client.verify_data(DataSelection(dump=1))
     # New writers would capture again whatever is still in the ring.
     time.sleep(cluster.spec.ring_depth_s)
+    # Once etcd and the controllers are wiped, only the archive must have the losses.
+    for path in cluster.layout.directory.glob("servers/*/losses.json.gz"):
+        path.unlink()
     return dump, verification
 
 
@@ -276,7 +279,8 @@ def test_recovery_restores_the_logs_of_a_removed_module_whose_disks_are_gone(sta
 
 def wait_until_dump_is_restored(client, dump, expected):
     wait_until(lambda: client.list_files(dump_number=1), 60)
-    wait_until(lambda: client.get_dump(1).lost_ticks == dump.lost_ticks, 20)
+    # While the returned copies are being checked, their ticks are `pending` instead of lost.
+    wait_until(lambda: ((record := client.get_dump(1)).lost_ticks, record.pending_ticks) == (dump.lost_ticks, 0), 20)
     actual = client.verify_data(DataSelection(dump=1))
     assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
 

@@ -144,11 +144,6 @@ def test_answers_survive_a_recovery(
         assert wait_until(lambda selection=selection: client.verify_data(selection)).verdict == "intact"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only etcd and the cell's controllers have the reason of an unarchived loss, so it becomes `ring_overrun`",
-)
 def test_reason_of_an_unarchived_loss_outlives_etcd_and_the_controllers(start_cluster):
     cluster = start_cluster(build_config())
     cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.ARCHIVER))

@@ -15,6 +15,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from runctl.controller.cell.loss_replication import LossReplicator
 from runctl.controller.cell.slots.log_facts import is_rebuilding
 from runctl.controller.cell.slots.requests import RequestIndex
 from runctl.controller.cell.slots.table import SlotTable
@@ -82,6 +83,7 @@ class CellRecovery:
     _table: SlotTable
     _router: Router
     _detector: CellWitness
+    _loss_replicator: LossReplicator
 
     def __post_init__(self) -> None:
         self._requests = self._store.mirror.get_view(RECOVERY)
@@ -256,7 +258,7 @@ class CellRecovery:
     async def _restore_losses(self) -> None:
         """Write the remembered losses that the store lacks, so that the rebuilt logs keep their reasons."""
         losses: defaultdict[SlotId, dict[Stream, list[Gap]]] = defaultdict(dict)
-        for key, loss in self._detector.state.losses.items():
+        for key, loss in [*self._detector.state.losses.items(), *await self._loss_replicator.fetch_losses()]:
             slot, stream = parse_log_key(LOSSES, key)
             losses[slot].setdefault(stream, []).append(loss)
         slots = sorted(losses.keys() & self._table.records.keys())

@@ -14,6 +14,7 @@ from runctl.controller.cell.headroom import HeadroomRecorder
 from runctl.controller.cell.health import list_capacity_shortages
 from runctl.controller.cell.lag import LagEstimator
 from runctl.controller.cell.loans import LoanReconciler
+from runctl.controller.cell.loss_replication import LossReplicator
 from runctl.controller.cell.observations import SlotObserver
 from runctl.controller.cell.queries import SlotQueries
 from runctl.controller.cell.recovery import CellRecovery
@@ -79,7 +80,8 @@ class CellTerm(ActiveTerm):
         self._schedule_lag = ScheduleLagMonitor(store)
         progress.listeners.append(lambda report: self._schedule_lag.observe_version(report.schedule_version))
         observer = SlotObserver(membership, slots, progress, requests, clock, outcomes, lag)
-        self._recovery = CellRecovery(membership.cell, store, membership, slots, self.router, witness)
+        self._loss_replicator = replicator = LossReplicator(membership, witness, node.network)
+        self._recovery = CellRecovery(membership.cell, store, membership, slots, self.router, witness, replicator)
         self._settlement = SettlementMonitor(store, membership, slots, progress, requests, clock)
         self._headroom = HeadroomRecorder(store, membership, slots, progress, lag)
         self.summaries = SummaryBuilder(
@@ -125,6 +127,7 @@ class CellTerm(ActiveTerm):
             self._create_repair_reconciler(archive),
             self._create_capacity_monitor(),
             self._recovery,
+            self._loss_replicator,
         ]
 
     def _apply_schedule(self, schedule: Schedule) -> None:
