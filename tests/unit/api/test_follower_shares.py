@@ -3,10 +3,13 @@
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api.schemas.base import API_PREFIX, TRY_NEXT_HEADER
+from runctl.api.schemas.replicas import CheckpointRequest
 from runctl.api_server.routes import following
 from runctl.archive.following import SavedBatch
+from tests.unit.api.test_checkpoints import place_replica
 
 
 @pytest.mark.parametrize("is_live", [False, True])
@@ -17,3 +20,16 @@ def test_follower_of_a_slot_that_the_server_lacks_tries_the_next_server(api, mon
     body = {"unread": {0: [[0, 10]], slot: [[0, 10]]}, "live": is_live}
     response = api.create_http_client(api.expert_token).post(f"{API_PREFIX}/follow", json=body).raise_for_status()
     assert (TRY_NEXT_HEADER in response.headers) is is_redirected
+
+
+@pytest.mark.parametrize("is_store_available", [True, False])
+def test_share_is_that_of_the_running_version(api, is_store_available):
+    def declare_partitions(config):
+        config["partitions"] = [{"name": "east", "modules": ["m1"]}, {"name": "west", "modules": ["m2"]}]
+        config["processes"][0] |= {"replicas": 1, "partition": "west"}
+
+    api.apply_edit(declare_partitions)
+    replica = place_replica(api, 1, replace(api.spec.processes[0], partition="east"))
+    assert list(replica.save_checkpoint(CheckpointRequest()).unread) == [0, 1, 2, 3]
+    api.store.is_available = is_store_available
+    assert sorted(replica.get_slot_share().unread) == [0, 1, 2, 3]

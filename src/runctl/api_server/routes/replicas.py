@@ -19,6 +19,7 @@ from runctl.api_server.auth import AnyRole, Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
 from runctl.api_server.replica_epochs import read_current_replica
+from runctl.api_server.token_registry import TokenRegistry
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
@@ -92,8 +93,11 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
 @router.get("/replica/share")
 async def get_slot_share(context: Context, principal: AnyRole, slots: str | None = None) -> SlotShare:
     """Return the calling replica's share of the slots as on a first start. This needs no etcd, and stores nothing."""
-    process_name, _, index = _require_replica(principal).replica.rpartition("-")
-    assignment = _assign_selected_slots(context.spec, process_name, None, slots)
+    caller = _require_replica(principal)
+    process_name, _, index = caller.replica.rpartition("-")
+    # During a rollout, the running version may have another partition than the declared one.
+    replica = context.get_service(TokenRegistry).get_known_replica(caller)
+    assignment = _assign_selected_slots(context.spec, process_name, replica, slots)
     initial_tick = await _fetch_initial_tick(context)
     unread = {slot: [(initial_tick, MAX_TICK)] for slot in assignment if assignment[slot] == int(index)}
     present_tick = context.clock.get_confirmed_tick()
