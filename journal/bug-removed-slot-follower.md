@@ -2,12 +2,19 @@
 
 **Found by:** an independent model tester of the clients, from reading.
 
-**Symptom:** `GET /slots/N/log` ignored `wait_s` for a removed slot, so `follow_slot` polled without a pause.
+**Symptom:** A follower that was behind on a removed slot got neither its remaining data nor a gap. `GET /slots/N/log`
+ignored `wait_s` for such a slot, so `follow_slot` polled without a pause.
 
-**Cause:** Only the path without a wait could refuse an unknown slot, so every slot outside the configuration took it.
+**Cause:** `POST /follow` skipped the slot, and the next checkpoint dropped it, although its log stays readable. In `GET
+/slots/N/log`, only the path without a wait could refuse an unknown slot, so every slot outside the configuration took
+it.
 
-**Fix:** Such a request first opens the log, which refuses an unknown slot, and then waits like any other.
+**Fix:** `POST /follow` reads the log. A checkpoint keeps the slot until a controller says that the log has no saved
+tick after the position. `GET /slots/N/log` first opens the log, which refuses an unknown slot, and then waits. By
+reading, the slot is still dropped for a live follower, for one that names a stream that the slot's front-end did not
+have, and if the slot was not in the first cell: the configuration no longer says which stream or cell has its log.
 
-**Test:** `tests/cluster/processes/test_removed_slots.py`.
+**Test:** `tests/cluster/processes/test_removed_slots.py` and `tests/unit/api/test_follower_shares.py`.
 
-**Cost:** One more query to the controller for each request for a removed slot.
+**Cost:** One more query to the controller for each checkpoint and read that names a removed slot. The backlog of such a
+slot does not count in `lag_s`.

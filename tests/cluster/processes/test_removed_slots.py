@@ -1,21 +1,44 @@
 """Reading the saved data of a slot that the configuration no longer has."""
 
+import json
+import sys
 import time
 
 import pytest
 
-from runctl.model.blocks import LogRange
+from runctl.model.blocks import LogRange, iterate_records
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK
+from tests.support.declared_processes import declare_processes
 from tests.support.waiting import wait_until
 
 REMOVED_SLOT = 23
+# It takes its position, and reads nothing until the file `resume` exists.
+FOLLOWER_SCRIPT = f"""
+import pathlib, sys, time
+from runctl.sdk import follow_slots
+directory, follower = pathlib.Path(sys.argv[1]), follow_slots("{REMOVED_SLOT - 1}-{REMOVED_SLOT}")
+(directory / "started").touch()
+while not (directory / "resume").exists():
+    time.sleep(0.1)
+for batch in follower:
+    for slot, records in batch.items():
+        follower.state.setdefault(str(slot), []).extend(item.start_tick for item in records if hasattr(item, "epoch"))
+"""
 
 
 @pytest.fixture(scope="module")
-def cluster(start_module_cluster):
+def output_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("follower")
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, output_directory):
     """Run 1 has saved data of REMOVED_SLOT."""
     cluster = start_module_cluster()
+    command = [sys.executable, "-c", FOLLOWER_SCRIPT, str(output_directory)]
+    declare_processes(cluster, {"name": "late", "command": command})
+    wait_until((output_directory / "started").exists)
     cluster.client.start_run(duration_s=2, rolls_over=False)
     wait_until(lambda: cluster.client.get_run(1).state == "stopped")
     config = cluster.read_config()
@@ -37,3 +60,18 @@ def test_read_at_the_end_of_the_log_waits(cluster):
         remaining = remaining._replace(start_tick=blocks[-1].end_tick)
     assert time.monotonic() - start_time >= 1.0
     assert fragment_block_count
+
+
+def test_follower_that_is_behind_gets_the_saved_data_and_then_drops_the_slot(cluster, output_directory):
+    run = cluster.client.get_run(1)
+    remaining, expected_ticks = LogRange(REMOVED_SLOT, Stream.REDUCED, run.start_tick, MAX_TICK), []
+    while blocks := cluster.client.read_log(remaining, 0):
+        saved_blocks = (block for block in blocks if block.gap_reason is None)
+        expected_ticks += (record.start_tick for block in saved_blocks for record in iterate_records(block))
+        remaining = remaining._replace(start_tick=blocks[-1].end_tick)
+    assert expected_ticks
+    (output_directory / "resume").touch()
+    wait_until(lambda: REMOVED_SLOT not in cluster.client.get_checkpoint("late-0").unread)
+    assert (
+        sorted(json.loads(cluster.client.get_checkpoint("late-0").state).get(str(REMOVED_SLOT), [])) == expected_ticks
+    )

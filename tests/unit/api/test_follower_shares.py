@@ -9,6 +9,7 @@ from runctl.api.schemas.base import API_PREFIX, TRY_NEXT_HEADER
 from runctl.api.schemas.replicas import CheckpointRequest
 from runctl.api_server.routes import following
 from runctl.archive.following import SavedBatch
+from runctl.model.ticks import MAX_TICK
 from tests.unit.api.test_checkpoints import place_replica
 
 
@@ -33,3 +34,10 @@ def test_share_is_that_of_the_running_version(api, is_store_available):
     assert list(replica.save_checkpoint(CheckpointRequest()).unread) == [0, 1, 2, 3]
     api.store.is_available = is_store_available
     assert sorted(replica.get_slot_share().unread) == [0, 1, 2, 3]
+
+
+def test_removed_slot_is_kept_while_no_controller_can_say_where_its_log_ends(api):
+    replica = place_replica(api, 1)
+    unread = replica.save_checkpoint(CheckpointRequest()).unread | {16: [(10, MAX_TICK)]}
+    api.stop_controller()
+    assert replica.save_checkpoint(CheckpointRequest(unread=unread, state="{}")).unread == unread

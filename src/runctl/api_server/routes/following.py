@@ -16,6 +16,7 @@ from runctl.api_server.read_queues import ReadQueues
 from runctl.archive.following import SavedBatch, has_unlocated_range, iterate_readable_ranges
 from runctl.model.blocks import LogRange, raise_epochs
 from runctl.model.identifiers import Stream
+from runctl.model.names import MAX_SLOT_ID
 from runctl.model.ticks import MIN_TICK, to_seconds
 from runctl.transport.errors import TransportError
 
@@ -32,11 +33,13 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
 
     The body is empty if there is none within `wait_s`.
     """
-    slots = context.spec.slots_by_id
+    slots, stream = context.spec.slots_by_id, Stream(request.stream)
+    # A removed slot has no ring, but it keeps its log.
     unread = [
-        LogRange(slot, slots[slot].resolve_stream(Stream(request.stream)), *tick_range)
-        for slot in request.unread.keys() & slots.keys()
-        for tick_range in request.unread[slot]
+        LogRange(slot, slots[slot].resolve_stream(stream) if slot in slots else stream, *tick_range)
+        for slot, tick_ranges in request.unread.items()
+        if slot in slots or (not request.live and 0 <= slot <= MAX_SLOT_ID)
+        for tick_range in tick_ranges
     ]
     try:
         if request.live:

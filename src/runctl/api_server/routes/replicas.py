@@ -18,6 +18,7 @@ from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
+from runctl.api_server.removed_slots import find_unread_removed_slots
 from runctl.api_server.replica_epochs import read_current_replica
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
@@ -55,12 +56,15 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
 
     async def build_transaction(replica: ReplicaRecord) -> Transaction:
         assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots)
-        share = {slot for slot, index in assignment.items() if index == replica.index}
         key = CHECKPOINTS.build_key(replica.process.name, replica.index)
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
         state = request.state or (old.state if old else EMPTY_STATE)
         is_starting = request.state is None and not request.unread
         unread = (old.unread if old else {}) | request.unread
+        if not request.live:
+            removed_slots = await find_unread_removed_slots(context, unread, Stream(request.stream))
+            assignment |= dict.fromkeys(removed_slots, replica.index)
+        share = {slot for slot, index in assignment.items() if index == replica.index}
         first_start = old.first_start if old else None
         if first_start and not request.live and (present_tick := context.clock.get_confirmed_tick()):
             wall_time = context.node_context.read_wall_clock()
