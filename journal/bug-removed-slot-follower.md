@@ -10,9 +10,9 @@ ignored `wait_s` for such a slot, so `follow_slot` polled without a pause.
 it.
 
 **Fix:** `POST /follow` reads the log. A checkpoint keeps the slot until a controller says that the log has no saved
-tick after the position. `GET /slots/N/log` first opens the log, which refuses an unknown slot, and then waits. By
-reading, the slot is still dropped for a live follower, for one that names a stream that the slot's front-end did not
-have, and if the slot was not in the first cell: the configuration no longer says which stream or cell has its log.
+tick after the position. `GET /slots/N/log` first opens the log, which refuses an unknown slot, and then waits. A
+removed slot keeps its cell, so this also works with several cells. By reading, the slot is still dropped at once for a
+live follower, and for one that names a stream that the slot's front-end did not have.
 
 **Test:** `tests/cluster/processes/test_removed_slots.py` and `tests/unit/api/test_follower_shares.py`.
 
