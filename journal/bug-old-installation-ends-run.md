@@ -10,7 +10,7 @@ and the dump lost most of its window.
 **Fix.** The ticks of transitions are comparable, and never decrease along one history, except when a clock step rewinds them. The control record now keeps the highest rewound tick,
 and the latest acceptance of an alert. The stored record stays if it has a later transition or alert than the remembered one. The remembered runs and dumps are still added.
 
-**Not covered.** From reading: a configuration has no tick, so an old agent's higher generation still replaces one that was applied on the new installation.
+The configuration and the rollouts have [their own entry](bug-old-installation-replaces-configuration.md).
 
 **Test.** `tests/simulation/test_returning_installation.py`.
 

@@ -39,12 +39,14 @@ class CacheRecord(msgspec.Struct, frozen=True, kw_only=True):
     packed_spec: bytes
     digest: str
     generation: int
+    applied_time: float = 0.0
     # The last address on which this agent could listen.
     working_address: Address | None = None
     marks: HighWaterMarks = HighWaterMarks()
     run_state_cache: RunStateCache = msgspec.field(default=RunStateCache(), name="run_memory")
     rollouts_version: int = 0
     rollouts: dict[str, RolloutRecord] = {}
+    rollouts_applied_time: float = 0.0
 
 
 class AgentCache:
@@ -69,12 +71,15 @@ class AgentCache:
             packed_spec=pack_spec(self.spec),
             digest=self._bootstrap_digest,
             generation=self.spec.generation,
+            applied_time=self.spec.applied_time,
         )
         self._saved_record = stored = self._read_record()
         if stored:
             self.set_marks(stored.marks)
             self.set_run_state_cache(stored.run_state_cache)
-            self.set_rollouts(UnfinishedRollouts(stored.rollouts_version, stored.rollouts))
+            self.set_rollouts(
+                UnfinishedRollouts(stored.rollouts_version, stored.rollouts, stored.rollouts_applied_time)
+            )
             if stored.generation and stored.bootstrap_addresses == self.record.bootstrap_addresses:
                 self.record = stored
                 self.spec = self.spec if self.has_bootstrap_spec else unpack_spec(stored.packed_spec)
@@ -85,12 +90,11 @@ class AgentCache:
 
     def set_spec(self, packed_spec: bytes) -> None:
         self.spec = unpack_spec(packed_spec)
-        self._update_record(
-            packed_spec=packed_spec, digest=compute_spec_digest(self.spec), generation=self.spec.generation
-        )
+        self._update_record(packed_spec=packed_spec, digest=compute_spec_digest(self.spec))
+        self.set_generation(self.spec.generation, self.spec.applied_time)
 
-    def set_generation(self, generation: int) -> None:
-        self._update_record(generation=generation)
+    def set_generation(self, generation: int, applied_time: float) -> None:
+        self._update_record(generation=generation, applied_time=applied_time)
 
     def set_working_address(self, address: Address) -> None:
         self._update_record(working_address=address)
@@ -102,10 +106,14 @@ class AgentCache:
         self._update_record(run_state_cache=run_state_cache)
 
     def set_rollouts(self, rollouts: UnfinishedRollouts) -> None:
-        self._update_record(rollouts_version=rollouts.version, rollouts=rollouts.records)
+        self._update_record(
+            rollouts_version=rollouts.version,
+            rollouts=rollouts.records,
+            rollouts_applied_time=rollouts.spec_applied_time,
+        )
 
     def get_rollouts(self) -> UnfinishedRollouts:
-        return UnfinishedRollouts(self.record.rollouts_version, self.record.rollouts)
+        return UnfinishedRollouts(self.record.rollouts_version, self.record.rollouts, self.record.rollouts_applied_time)
 
     async def run(self, write_delay_s: float) -> None:
         """`write_delay_s` keeps the syncs of all agents out of the transition that changed the marks."""

@@ -209,7 +209,12 @@ class Agent:
             self._relay.notify()
         record = self._cache.record
         packed_spec = None if self._cache.has_bootstrap_spec else record.packed_spec
-        return Launch(identity=identity, packed_spec=packed_spec, spec_generation=record.generation)
+        return Launch(
+            identity=identity,
+            packed_spec=packed_spec,
+            spec_generation=record.generation,
+            spec_applied_time=record.applied_time,
+        )
 
     def _list_client_configs(self) -> list[Path]:
         return [self._settings.get_working_directory(replica.name) / CLIENT_CONFIG_FILE for replica in self._replicas]
@@ -248,8 +253,9 @@ class Agent:
     def _get_cached_spec(self, _: Connection, request: GetCachedSpec) -> PackedSpec:
         if (generation := self._cache.record.generation) <= request.known_generation:
             return PackedSpec(b"")
-        spec = self._cache.spec
-        return PackedSpec(pack_spec(replace(spec, generation=generation, assigned_cells=spec.cells)))
+        spec, applied_time = self._cache.spec, self._cache.record.applied_time
+        spec = replace(spec, generation=generation, applied_time=applied_time, assigned_cells=spec.cells)
+        return PackedSpec(pack_spec(spec))
 
     def _accept_assignment(self, _: Connection, assignment: ReplicaAssignment) -> None:
         self._replicas = [ProcessIdentity(replica.name, NodeKind.DECLARED, replica) for replica in assignment.replicas]
@@ -345,7 +351,7 @@ class Agent:
         if self._spec_version is None or self._spec_version.generation < self._cache.record.generation:
             return True
         if self._spec_version.digest == self._cache.record.digest:
-            self._cache.set_generation(self._spec_version.generation)
+            self._cache.set_generation(self._spec_version.generation, self._spec_version.applied_time)
             return True
         try:
             self._cache.set_spec((await self._link.call(GetSpec(), CALL_TIMEOUT_S)).data)

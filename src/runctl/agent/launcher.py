@@ -54,9 +54,10 @@ def run_process(settings: AgentSettings, launch: Launch) -> None:
         _run_command(replica.name, replica.process.command)
         return
     spec = unpack_spec(launch.packed_spec) if launch.packed_spec else settings.bootstrap_spec
-    if spec.generation != launch.spec_generation:
+    if (spec.generation, spec.applied_time) != (launch.spec_generation, launch.spec_applied_time):
         # The cached indexes are kept, because all processes that are forked with them share their memory.
-        indexes, spec = vars(spec), replace(spec, generation=launch.spec_generation)
+        indexes = vars(spec)
+        spec = replace(spec, generation=launch.spec_generation, applied_time=launch.spec_applied_time)
         vars(spec).update(indexes)
     node = spec.nodes_by_name[launch.identity.name]
     run_node(node, spec, settings.server_directory, settings.credentials_directory, settings.root_directory)

@@ -58,6 +58,7 @@ class Launch(Struct, tag=True, kw_only=True):
     # For a built-in daemon. None stands for the spec that the fork server holds.
     packed_spec: bytes | None = None
     spec_generation: int = 0
+    spec_applied_time: float = 0.0
     # For a declared process.
     environment: dict[str, str] = {}
     client_config: bytes = b""

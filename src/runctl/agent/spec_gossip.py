@@ -21,6 +21,9 @@ async def adopt_peer_spec(peers: PeerPool, cache: AgentCache, node: NodeSpec, se
     _, applied = await fetch_peer_specs(peers, servers, cache.record.generation)
     if applied is None or applied.generation <= cache.record.generation:
         return False
+    if applied.applied_time < cache.record.applied_time:
+        # It is from an earlier installation.
+        return False
     applied_node = applied.nodes_by_name.get(node.name)
     # A server that is being added or moved starts from its bundle, which is newer.
     if not cache.record.generation and (applied_node is None or applied_node.address != node.address):

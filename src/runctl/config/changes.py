@@ -18,7 +18,7 @@ from runctl.model.spec import ClusterSpec, NodeSpec
 KeyT = TypeVar("KeyT")
 
 # `apply` sets these, and no file has them.
-_DERIVED_FIELDS = ("generation", "assigned_cells")
+_DERIVED_FIELDS = ("generation", "assigned_cells", "applied_time")
 _SEPARATELY_COMPARED_FIELDS = ("servers", "slots", "partitions", "processes", "run_types")
 # Their values may hold secrets, and every viewer can read the changes.
 _CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alarm_webhook_url", "reboot_command")

@@ -234,6 +234,9 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     alarm_webhook_url: str | None = None
     # Set by `apply`, which extends the cells of the previous generation. The configuration file does not have them.
     assigned_cells: tuple[CellSpec, ...] = ()
+    # When `apply` stored this content, in seconds since the Unix epoch. It never decreases as `generation` rises, and
+    # it orders the specs of two installations, whose generations are not comparable. Releases up to 0.3.0 stored none.
+    applied_time: float = 0.0
 
     @cached_property
     def cells(self) -> tuple[CellSpec, ...]:

@@ -18,5 +18,6 @@ def unpack_spec(data: bytes) -> ClusterSpec:
 
 
 def compute_spec_digest(spec: ClusterSpec) -> str:
-    """The generation is left out, so applying the file that the agents started with transfers nothing."""
-    return hashlib.sha256(msgspec.json.encode(replace(spec, generation=0, assigned_cells=spec.cells))).hexdigest()
+    """The generation and its time are left out, so applying the file that the agents started with transfers nothing."""
+    content = replace(spec, generation=0, applied_time=0.0, assigned_cells=spec.cells)
+    return hashlib.sha256(msgspec.json.encode(content)).hexdigest()

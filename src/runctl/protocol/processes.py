@@ -79,6 +79,7 @@ class SpecVersion(Message):
 
     generation: int
     digest: str
+    applied_time: float = 0.0
 
 
 class PackedSpec(Message):
@@ -110,6 +111,8 @@ class UnfinishedRollouts(Message):
     # It rises with each change, also across terms.
     version: int = 0
     records: dict[str, RolloutRecord] = {}
+    # `applied_time` of the spec that declares the processes.
+    spec_applied_time: float = 0.0
 
 
 class GetUnfinishedRollouts(Request[UnfinishedRollouts]):

@@ -164,7 +164,9 @@ async def _plan_apply(
         if request.text.removeprefix("\ufeff") == await _read_text(context, generation):
             return Decision(result, None, compares)
         return Decision(result, None, compares | await check_all_control_locks(context, principal), puts)
-    spec = replace(spec, generation=generation, assigned_cells=assign_cells(spec, old_spec.cells if old_spec else ()))
+    cells = assign_cells(spec, old_spec.cells if old_spec else ())
+    applied_time = max(time.time(), old_spec.applied_time if old_spec else 0.0)
+    spec = replace(spec, generation=generation, assigned_cells=cells, applied_time=applied_time)
     if old_spec:
         if may_be_truncated and is_truncated_copy(
             await _read_text(context, old_generation), old_spec, request.text, spec

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from runctl.controller.servers.membership import Member, Membership
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
@@ -34,6 +36,20 @@ class AgentSpecs:
 
     def get_newest_spec(self) -> ClusterSpec:
         return max(self._membership.cluster_spec, self._fetched_spec, key=lambda spec: spec.generation)
+
+    def add_spec(self, spec: ClusterSpec) -> None:
+        """Keep the content that was applied last, under a generation that every agent accepts.
+
+        Suppose that a new installation has applied generation 2, and a server of the old one returns with generation 5.
+        That agent ignores every lower generation, so the content of generation 2 becomes generation 6.
+        """
+        newest = self.get_newest_spec()
+        lower, higher = sorted((spec, newest), key=lambda candidate: candidate.generation)
+        if lower.generation < higher.generation and lower.applied_time > higher.applied_time:
+            higher = replace(lower, generation=higher.generation + 1)
+        if higher.generation > newest.generation:
+            self._fetched_spec = higher
+            self._on_newer_spec(higher)
 
     def get_cached_spec(self, _: Connection, request: GetCachedSpec) -> PackedSpec:
         spec = self.get_newest_spec()
@@ -85,6 +101,5 @@ class AgentSpecs:
             return False
         if reply.data and (spec := unpack_spec(reply.data)).generation > self.get_newest_spec().generation:
             logger.info("an agent has provided generation=%d of the spec", spec.generation)
-            self._fetched_spec = spec
-            self._on_newer_spec(spec)
+            self.add_spec(spec)
         return True

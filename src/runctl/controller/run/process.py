@@ -56,6 +56,9 @@ class RunController(Controller[RunWitness]):
 
     def _apply_spec(self, key: str, old: ClusterSpec | None, spec: ClusterSpec | None) -> None:
         super()._apply_spec(key, old, spec)
+        if spec:
+            # This controller may itself have started with the spec of an earlier installation.
+            self._agent_specs.add_spec(spec)
         self._checkpoints.retain_processes({process.name for process in self._membership.cluster_spec.processes})
 
     def _accept_agent_spec(self, spec: ClusterSpec) -> None:

@@ -23,7 +23,7 @@ from runctl.controller.term_store import TermStore
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import CELL_RECOVERIES, DIRECTIVES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
 from runctl.etcd.process_tables import RESTART
-from runctl.etcd.shift_tables import CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
+from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
 from runctl.etcd.store import LIST_TIMEOUT_S, STORE_RETRY_INTERVAL_S, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import build_archive_rebuild
 from runctl.model.control import ControlRecord
@@ -33,6 +33,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import RecordT, merge_records
 from runctl.model.spec import ClusterSpec, select_spread_nodes
 from runctl.model.ticks import Tick
+from runctl.node.spec_codec import compute_spec_digest
 from runctl.protocol.membership import GetRunStateCache, RunStateCacheReport
 from runctl.protocol.store_members import AgentsSkipped, SkipAbsentAgents
 from runctl.runs.change import ControlChange
@@ -162,6 +163,7 @@ class RunStateRecovery:
         revisions = mirror.get_view(CONTROL).get_revision(), mirror.get_view(SPEC).get_revision()
         change = ControlChange(stored, self._specs.get_newest_spec(), None, self._store.controller_name)
         # Before any await, because a daemon that registers meanwhile can raise the marks.
+        seen_generation = seen.marks.spec_generation
         puts = self._build_spec_puts(change.spec) | build_registry_version_put()
         newest = max(seen.control, stored, key=lambda control: control.schedule_version)
         is_superseded = is_superseded_branch(newest, stored)
@@ -177,6 +179,8 @@ class RunStateRecovery:
             )
         skip_used_numbers(change, seen.marks)
         try:
+            if change.spec.generation >= seen_generation:
+                puts |= await self._copy_config_history(change.spec)
             puts |= await self._settle_records(
                 RUNS, merge_records(stored.runs, seen.runs.values()), change.control, end_tick
             )
@@ -234,6 +238,25 @@ class RunStateRecovery:
             generation=spec.generation, time=time.time(), operator=self._store.controller_name, changes=changes
         )
         return {SPEC.prefix: SPEC.encode(spec), CONFIGS.build_key(spec.generation): CONFIGS.encode(record)}
+
+    async def _copy_config_history(self, spec: ClusterSpec) -> dict[str, bytes]:
+        """If `spec` is the stored one under a higher generation, return the puts of its record and its file."""
+        stored = self._store.mirror.get_view(SPEC).get()
+        if not stored or stored.generation >= spec.generation or not 0 < stored.applied_time == spec.applied_time:
+            return {}
+        if compute_spec_digest(stored) != compute_spec_digest(spec):
+            return {}
+        (file,) = (await self._store.etcd.get_keys([CONFIG_FILES.build_key(stored.generation)])).entries
+        if file.value is None:
+            return {}
+        changes = [f"the same as generation {stored.generation}; a returning server had a higher generation"]
+        record = ConfigRecord(
+            generation=spec.generation, time=time.time(), operator=self._store.controller_name, changes=changes
+        )
+        return {
+            CONFIGS.build_key(spec.generation): CONFIGS.encode(record),
+            CONFIG_FILES.build_key(spec.generation): file.value,
+        }
 
     async def _settle_records(
         self, table: Table[RecordT], records: dict[int, RecordT], control: ControlRecord, end_tick: Tick

@@ -113,7 +113,8 @@ class AgentTable:
     def _set_spec(self, spec: ClusterSpec | None) -> None:
         if spec is None:
             return
-        self._version, self._packed_spec = SpecVersion(spec.generation, compute_spec_digest(spec)), None
+        self._version = SpecVersion(spec.generation, compute_spec_digest(spec), spec.applied_time)
+        self._packed_spec = None
         for server in [server for server in self._connections if server not in spec.servers_by_name]:
             self.send_removal(self._connections.pop(server))
             self._statuses.pop(server, None)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterable
 from dataclasses import dataclass
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -56,7 +57,8 @@ class ProcessRecovery:
         async def ask_agent(agent: Member) -> None:
             with contextlib.suppress(TransportError):
                 reply = await self._membership.call_member(agent.node.name, GetUnfinishedRollouts(), timeout_s)
-                self._rollouts = max(self._rollouts, reply, key=lambda rollouts: rollouts.version)
+                # The versions of two installations are not comparable.
+                self._rollouts = max(self._rollouts, reply, key=attrgetter("spec_applied_time", "version"))
 
         await asyncio.gather(*map(ask_agent, agents))
 

@@ -84,8 +84,9 @@ class RolloutRecorder:
         are_stored = all(await asyncio.gather(*(self._commit_record(*change) for change in changes.items())))
         if not are_stored or self._membership.spec is not spec:
             return None
-        if self._unfinished is None or self._unfinished.records != unfinished:
-            self._unfinished = UnfinishedRollouts(next(self._versions), unfinished)
+        sent = self._unfinished
+        if sent is None or (sent.records, sent.spec_applied_time) != (unfinished, spec.applied_time):
+            self._unfinished = UnfinishedRollouts(next(self._versions), unfinished, spec.applied_time)
             for server in spec.servers_by_name:
                 self._agents.send_message(server, self._unfinished)
         return assessment

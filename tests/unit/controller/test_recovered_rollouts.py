@@ -1,0 +1,27 @@
+"""Which agent's unfinished rollouts a recovery writes back."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from runctl.controller.run.processes.recovery import ProcessRecovery
+from runctl.etcd.process_tables import ROLLOUTS
+from runctl.model.processes import RolloutRecord
+from runctl.protocol.processes import UnfinishedRollouts
+
+
+@pytest.mark.parametrize(("applied_time", "is_restored"), [(100.0, False), (200.0, True)])
+def test_higher_version_counts_only_without_a_later_apply(applied_time, is_restored):
+    replies = {
+        "present": UnfinishedRollouts(version=1, spec_applied_time=200.0),
+        "returning": UnfinishedRollouts(9, {"trigger": RolloutRecord()}, applied_time),
+    }
+
+    async def call_member(name, *_):
+        return replies[name]
+
+    store = SimpleNamespace(mirror=SimpleNamespace(get_view=lambda _: SimpleNamespace(values={})))
+    recovery = ProcessRecovery(store, SimpleNamespace(call_member=call_member), None)
+    asyncio.run(recovery.fetch_rollouts([SimpleNamespace(node=SimpleNamespace(name=name)) for name in replies], 1))
+    assert (ROLLOUTS.build_key("trigger") in recovery.build_transaction(0).puts) is is_restored
