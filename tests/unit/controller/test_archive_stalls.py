@@ -9,7 +9,7 @@ from runctl.model.archive import FileState
 from runctl.protocol.archive import CopyState, CopyTask
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file
-from tests.unit.controller.test_disproved_losses import cancel_losses
+from tests.unit.controller.test_disproved_losses import add_replacement, cancel_losses
 
 
 @pytest.fixture(autouse=True)
@@ -105,6 +105,7 @@ async def test_intact_copy_of_a_withdrawn_file_stays_until_its_ticks_are_trimmed
     await cancel_losses(surface)
     await surface.reconciler.reconcile_copies()
     assert [bool(view.delete_names) for view in surface.views] == [False, True, False]
+    await add_replacement(surface)
     surface.trim_file(FILE)
     await cancel_losses(surface)
     await surface.reconciler.reconcile_copies()

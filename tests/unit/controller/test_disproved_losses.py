@@ -7,17 +7,18 @@ from msgspec.structs import replace
 
 from runctl.archive.history_server import HistoryServer
 from runctl.controller.run.archive.disproved_losses import LossCanceller
+from runctl.controller.run.archive.recovery import ArchiveRecovery
 from runctl.etcd.keys import LOSSES
 from runctl.etcd.store import Transaction
 from runctl.model.archive import FileState
 from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import Stream
-from runctl.protocol.archive import CopyState
+from runctl.protocol.archive import CopyState, FileCopy
 from runctl.protocol.archive_history import FileLosses, ReadFileLosses
 from runctl.transport.errors import RefusedError
 from tests.support.storage_node import run_in_loop
 from tests.unit.archive.test_transfers import NAME, serve_published_file
-from tests.unit.controller.test_archive_copies import Surface, build_file
+from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
 from tests.unit.controller.test_archive_recovery import add_copies
 from tests.unit.controller.test_earlier_installation import create_surface, locate_tick
 
@@ -39,6 +40,12 @@ async def create_surface_with_returned_file(is_old_file_intact=True):
     add_copies(surface, OLD_FILE)
     await surface.reconciler.reconcile_copies()
     return surface
+
+
+async def add_replacement(surface):
+    await surface.catalogue.commit_files({NEW_FILE.name: NEW_FILE})
+    for view in surface.views[1:]:
+        view.copies[NEW_FILE.name] = FileCopy(NEW_FILE, CopyState.PUBLISHED)
 
 
 async def cancel_losses(surface):
@@ -86,11 +93,15 @@ async def test_copy_that_fails_its_check_cancels_no_loss():
 @pytest.mark.parametrize("loss", [LOSS, REAL_LOSS])
 @run_in_loop
 async def test_withdrawn_file_is_deleted_only_if_none_of_its_fragments_was_recorded_as_lost(loss, is_trimmed):
+    async def read_file_losses(_node, request, _timeout_s):
+        return FileLosses([LogGap(0, Stream.RAW, REAL_LOSS if request.name == OLD_FILE.name else loss)])
+
     surface = Surface()
-    surface.membership.call_member = AsyncMock(return_value=FileLosses([LogGap(0, Stream.RAW, REAL_LOSS)]))
+    surface.membership.call_member = read_file_losses
     await surface.catalogue.commit_files({OLD_FILE.name: replace(OLD_FILE, state=FileState.WITHDRAWN)})
     await surface.store.commit(Transaction({}, {LOSSES.build_key(0, Stream.RAW, loss.start_tick): LOSSES.encode(loss)}))
     if is_trimmed:
+        await add_replacement(surface)
         surface.trim_file(OLD_FILE)
     await surface.report_copies(OLD_FILE, CopyState.PUBLISHED)
     assert not surface.views[0].delete_names
@@ -98,6 +109,41 @@ async def test_withdrawn_file_is_deleted_only_if_none_of_its_fragments_was_recor
     await surface.reconciler.reconcile_copies()
     assert bool(surface.views[0].delete_names) == (is_trimmed and loss == REAL_LOSS)
     assert (surface.catalogue.files[OLD_FILE.name].state is FileState.STORED) == (loss == LOSS)
+
+
+@pytest.mark.parametrize("fault", ["silent", "wiped"])
+@run_in_loop
+async def test_withdrawn_file_is_kept_unless_its_replacement_has_its_copies(fault):
+    surface = Surface()
+    await surface.catalogue.commit_files({OLD_FILE.name: replace(OLD_FILE, state=FileState.WITHDRAWN)})
+    await add_replacement(surface)
+    surface.trim_file(OLD_FILE)
+    for view in surface.views[1:]:
+        if fault == "wiped":
+            view.copies.clear()
+        else:
+            view.is_current = False
+    surface.views[0].copies[OLD_FILE.name] = FileCopy(OLD_FILE, CopyState.PUBLISHED)
+    surface.catalogue.unsettled_names.add(OLD_FILE.name)
+    for _ in range(2):
+        await cancel_losses(surface)
+        await surface.reconciler.reconcile_copies()
+    assert not surface.views[0].delete_names
+    expected_state = FileState.STORED if fault == "wiped" else FileState.WITHDRAWN
+    assert surface.catalogue.files[OLD_FILE.name].state is expected_state
+
+
+@run_in_loop
+async def test_lost_file_that_an_operator_has_given_up_is_deleted_when_it_returns():
+    surface = await create_surface_with_trimmed_file()
+    await surface.report_copies(FILE, None, None)
+    await surface.catalogue.commit_files({FILE.name: replace(FILE, state=FileState.WITHDRAWN)})
+    surface.trim_file(FILE)
+    add_copies(surface, FILE)
+    parts = surface.store, surface.membership, surface.catalogue, surface.pool, surface.reconciler, surface.losses
+    await cancel_losses(surface)
+    await ArchiveRecovery(*parts, AsyncMock()).reconcile_catalogue()
+    assert surface.views[0].delete_names == {FILE.name}
 
 
 @run_in_loop

@@ -67,6 +67,8 @@ class CopyReconciler:
         self._replaced_names: set[str] = set()
         # The withdrawn files whose ticks are trimmed, and none of whose fragments was recorded as lost before that.
         self.redundant_names: set[str] = set()
+        # The files that have a loss record. Such a file is withdrawn only if an operator has given it up.
+        self.lost_names: set[str] = set()
         # The files that may share ticks with a catalogued one.
         self.overlapping_names: set[str] = set()
         trims = self._store.mirror.get_view(TRIMS)
@@ -405,6 +407,21 @@ class CopyReconciler:
             self.releases.add_files([file])
         # Until its fragments have been archived again, an intact copy may be their last one.
         is_replaced = file.name in self.redundant_names
+        is_trimmed = file.name not in self._catalogue.untrimmed_files
+        if holders and is_trimmed and not is_released and file.name not in self.lost_names:
+            others = self._catalogue.list_overlapping_files(file)
+            is_replaced &= not self.list_uncovered_ranges(
+                file, list(filter(self.is_protected, others)), may_be_released=True
+            )
+            has_intact_copy = any(view.is_current and view.has_intact_copy(file) for view in holders)
+            if (
+                has_intact_copy
+                and not self._is_awaiting_release_logs()
+                and self.list_uncovered_ranges(file, others, may_be_released=True)
+            ):
+                # A replacement is lost. Without an entry, the file is catalogued like any that returns.
+                await self._catalogue.commit_files({file.name: None})
+                return
         for view in holders:
             if is_released:
                 if file.name not in view.release_names and self._catalogue.list_overlapping_files(file):

@@ -95,6 +95,7 @@ class ArchiveRecovery:
         self._releases.add_files(file for file in files if file.state is FileState.RELEASED)
         if self._needs_releases():
             await self._repeat_releases(files)
+        self._copies.lost_names = set(self._losses.get_losses())
         await self._copies.reconcile_copies()
         await self._duplicates.remove_duplicates(self._copies.overlapping_names)
         # One silent archiver may hold a file's last copy, if another has lost its disk.
