@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from itertools import starmap
 
@@ -17,6 +17,7 @@ from runctl.node.context import NodeContext
 from runctl.node.signals import Signal
 from runctl.protocol.clock import ClusterTime, GetClusterTime
 from runctl.protocol.frontend import RingData
+from runctl.transport.connection import Connection
 from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.hedging import HedgedCaller
 from runctl.transport.peers import PeerPool
@@ -65,6 +66,17 @@ class ProcessClock:
                 if self.get_present_tick():
                     # One wrong front-end makes hundreds of processes ask, and the answer changes no faster than this.
                     await asyncio.sleep(CONFIRMED_S - POLL_INTERVAL_S)
+
+    async def follow_peers(self, list_connections: Callable[[], Iterable[Connection]]) -> None:
+        """Ask other readout processes for the time until there is a reference, because no controller may answer."""
+        while not self.state.has_reference:
+            await asyncio.gather(*(self._fetch_reference(connection.call) for connection in list_connections()))
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def report_agreed_time(self) -> ClusterTime:
+        if self.state.get_agreed_offset() is not None and (time := self.state.get_time(get_monotonic_time())):
+            return time
+        raise RefusedError("this process has no confirmed detector time from a controller")
 
     async def _fetch_reference(self, call_controller: ControllerCall) -> None:
         self._read_clock_slew()

@@ -11,6 +11,7 @@ Either one only widens the offset's bounds, and the front-ends then decide where
 
 A cold start has no agreed time, so a first clock that is ahead of the wall clock is unconfirmed until it has lasted.
 One that is behind the wall clock causes no false loss, but until it has lasted it cannot prove that no data is due.
+A restarted readout process may read only a wrong front-end, so it also compares that with its predecessor's offset.
 
 Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
 """
@@ -103,7 +104,9 @@ class ClusterClock:
         self._wall_bounds = OffsetBounds(0, 0, 0.0)
         # The least by which the wall clock has been ahead of this clock since its latest step.
         self._wall_lead_ticks: int = MAX_TICK
-        self._has_reference = False
+        self.has_reference = False
+        # The offset of an earlier process on this server. A reboot resets the monotonic clock, so that nothing agrees.
+        self.cached_offset_ticks: int | None = None
         self._had_majority = False
         self._is_outvoted = False
 
@@ -139,6 +142,10 @@ class ClusterClock:
             Tick(to_ticks(now) + low), Tick(to_ticks(now) + high), now - self._start_time, self.is_confirmed
         )
 
+    def get_agreed_offset(self) -> int | None:
+        """Return the offset in ticks if it is confirmed and derives from a controller's clock, or else None."""
+        return self._bounds.low if self._bounds and self.is_confirmed and self.has_reference else None
+
     def list_errors(self) -> dict[Address, int]:
         """Return the ticks by which each front-end that disagrees is ahead. They are negative if it is behind."""
         return {
@@ -154,7 +161,7 @@ class ClusterClock:
 
     def needs_reference(self, now: float) -> bool:
         time = self.get_time(now)
-        if time is None or not time.is_confirmed or (not self._has_reference and time.age_s < LASTING_S):
+        if time is None or not time.is_confirmed or (not self.has_reference and time.age_s < LASTING_S):
             return True
         if time.latest_tick - time.earliest_tick > TOLERANCE_TICKS:
             return True
@@ -187,25 +194,41 @@ class ClusterClock:
             self._narrow_bounds(bounds, now)
         elif (
             self._bounds is None
-            or (is_older and not self._has_reference)
+            or (is_older and not self.has_reference)
             or (
                 len(self._list_voters(bounds)) > len(self._list_voters(self._bounds))
                 and (is_older or self._is_preferred_by_wall_clock(bounds))
             )
         ):
             self._step_clock(bounds, reference.age_s, now)
-        self._has_reference = True
+        self.has_reference = True
         self.is_confirmed |= reference.is_confirmed and self._agrees_with(bounds)
 
     def update_offset(self, now: float) -> None:
         self._count_votes(now)
         self._wall_lead_ticks = self.get_possible_lag_ticks(now)
         if self._bounds and not self.is_confirmed:
-            # Waiting for longer than the lead could lose more than a wrong clock would.
-            lead_ticks = self._bounds.measure_lead(self._wall_bounds)
-            delay_s = min(LASTING_S, to_seconds(lead_ticks)) if lead_ticks > WALL_CLOCK_TOLERANCE_TICKS else 0.0
             is_undisputed = not self.list_errors() or self._agrees_with(self._find_candidate().bounds)
-            self.is_confirmed = is_undisputed and now - self._start_time >= delay_s
+            self.is_confirmed = is_undisputed and now - self._start_time >= self._compute_confirmation_delay()
+
+    def _compute_confirmation_delay(self) -> float:
+        """Return the seconds for which the clock must have run without a step before losses are derived from it."""
+        assert self._bounds
+        lead_ticks = self._bounds.measure_lead(self._wall_bounds)
+        if lead_ticks <= WALL_CLOCK_TOLERANCE_TICKS:
+            return 0.0
+        # Waiting for longer than the lead could lose more than a wrong clock would.
+        if self.frontend_count or self.has_reference:
+            return min(LASTING_S, to_seconds(lead_ticks))
+        # No vote has chosen this offset, so it is no cluster clock after LASTING_S: its front-ends may be a minority.
+        if self._agrees_with_cache(self._bounds):
+            return 0.0
+        return math.inf if self._agrees_with_cache(self._wall_bounds) else to_seconds(lead_ticks)
+
+    def _agrees_with_cache(self, bounds: OffsetBounds) -> bool:
+        if (offset_ticks := self.cached_offset_ticks) is None:
+            return False
+        return bounds.agrees_with(OffsetBounds(offset_ticks, offset_ticks, bounds.time), WALL_CLOCK_TOLERANCE_TICKS)
 
     def _measure_frontend_drift(self) -> int:
         """Return the median front-end's lead over this clock if it exceeds DRIFT_CHECK_TICKS, or else 0."""
@@ -260,7 +283,7 @@ class ClusterClock:
             return self.frontend_count > 0 or candidate.constant_s >= CONFIRMED_S
         # A process that takes no vote leaves steps to the controllers. Until one has answered, its time is only that of
         # a front-end, which the wall clock may overrule.
-        if not self.frontend_count and self._has_reference:
+        if not self.frontend_count and self.has_reference:
             return False
         if self._is_preferred_by_wall_clock(candidate.bounds):
             # A time that a majority once agreed on has one vote of its own.

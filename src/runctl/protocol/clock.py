@@ -18,7 +18,7 @@ class ClusterTime(Message):
 
 
 class GetClusterTime(Request[ClusterTime]):
-    """It is refused while the controller has no clock."""
+    """It is refused by a controller that has no clock, and by a readout process that has none from a controller."""
 
 
 class PollFrontend(Request[RingData]):

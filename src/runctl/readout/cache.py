@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from runctl.frontend.cluster_clock import TOLERANCE_TICKS
 from runctl.model.formats import UnsupportedFormatError, decode_versioned
 from runctl.model.identifiers import CellId
 from runctl.node.signals import Signal
@@ -31,13 +32,16 @@ class CacheRecord(Struct):
     format_version: int = FORMAT_VERSION
     assignments: dict[CellId, Assignment] = {}
     schedule_update: ScheduleUpdate | None = None
+    # The cluster clock minus the server's monotonic clock.
+    clock_offset_ticks: int | None = None
 
     def summarize_terms(self) -> object:
         """Leave out what each commit of a log changes. Storage tells a successor what has been saved since."""
-        return self.schedule_update and self.schedule_update.schedule, {
+        terms_by_cell = {
             cell: ([(slot.spec, slot.leases) for slot in assignment.slots], replace(assignment, slots=[]))
             for cell, assignment in self.assignments.items()
         }
+        return self.schedule_update and self.schedule_update.schedule, terms_by_cell, self.clock_offset_ticks
 
 
 class CacheFile:
@@ -68,8 +72,16 @@ class AssignmentCache:
 
     def update_record(self, assignments: dict[CellId, Assignment], schedule_update: ScheduleUpdate | None) -> None:
         """A `schedule_update` of None keeps the stored one."""
-        self.record = CacheRecord(FORMAT_VERSION, dict(assignments), schedule_update or self.record.schedule_update)
+        schedule_update = schedule_update or self.record.schedule_update
+        self.record = replace(self.record, assignments=dict(assignments), schedule_update=schedule_update)
         self._changed.notify()
+
+    def update_clock_offset(self, offset_ticks: int) -> None:
+        """A change of at most TOLERANCE_TICKS is not stored."""
+        stored_ticks = self.record.clock_offset_ticks
+        if stored_ticks is None or abs(offset_ticks - stored_ticks) > TOLERANCE_TICKS:
+            self.record = replace(self.record, clock_offset_ticks=offset_ticks)
+            self._changed.notify()
 
     async def run(self) -> None:
         while True:

@@ -18,7 +18,7 @@ from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
-from runctl.protocol.clock import PollFrontend
+from runctl.protocol.clock import GetClusterTime, PollFrontend
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.leases import Assignment, CaptureState, GetPeerReport, PeerReport, ReportProgress, WakePeer
 from runctl.protocol.membership import GetRunStateCache, JoinCell, RunStateCacheReport, ScheduleUpdate
@@ -62,6 +62,7 @@ class Readout:
         self._assignment: Assignment | None = None
         self.slots = CaptureSet(context, self._link, self._create_frontend)
         self._cache = AssignmentCache(cache_file)
+        self._clock.state.cached_offset_ticks = self._cache.record.clock_offset_ticks
         self._succession = LeaseSuccession(self.slots.writer, context.network, self._handle_succession)
         self._followers = FollowerService(context.frontend_network, self._clock, lambda: self.slots.captures)
         self.slots.peers.on_connect = self._send_shared_windows
@@ -88,6 +89,7 @@ class Readout:
         router.add(ReportProgress, self._multiplexer.forward_report)
         router.add(JoinCell, self._cells.join_cell)
         router.add(PollFrontend, self._poll_frontend)
+        router.add(GetClusterTime, lambda *_: self._clock.report_agreed_time())
         self._followers.add_handlers(router)
         self._multiplexer.add_assignments(self._cache.record.assignments)
         listener = await self._context.network.listen(self._context.node.address, router)
@@ -98,6 +100,7 @@ class Readout:
                 self._group.create_task(self.slots.scheduler.monitor_outages(self._witnesses))
                 self._group.create_task(self._witnesses.follow_controller(self._link.call))
                 self._group.create_task(self._clock.follow_controller(self._link.call))
+                self._group.create_task(self._clock.follow_peers(self.slots.peers.list_connections))
                 self._group.create_task(self._proxy_client.follow_controller(self._link))
                 self._group.create_task(self._alert_forwarder.run())
                 self._group.create_task(self._proxy_service.run())
@@ -227,6 +230,8 @@ class Readout:
             if self._assignment and (passed_tick := self._clock.get_passed_tick()):
                 self._shared_alerts.expire_alerts(Tick(passed_tick - self._assignment.ring_depth_ticks))
                 self._refresh_alert_windows()
+            if (offset_ticks := self._clock.state.get_agreed_offset()) is not None:
+                self._cache.update_clock_offset(offset_ticks)
             self._proxy_client.request_transfers()
             if self._schedule:
                 report = self.slots.build_report(sequence, self._schedule.version, elapsed_s)

@@ -103,8 +103,11 @@ class PeerExchange:
     def get_connection(self, node: str) -> Connection | None:
         return self._connections.get_connection(node)
 
+    def list_connections(self) -> list[Connection]:
+        return list(filter(None, map(self._connections.get_connection, self._addresses)))
+
     def broadcast_message(self, message: Message) -> None:
-        for connection in filter(None, map(self._connections.get_connection, self._addresses)):
+        for connection in self.list_connections():
             connection.send(message)
 
     def relay_report(self, report: ReportProgress, nodes: Container[str]) -> None:

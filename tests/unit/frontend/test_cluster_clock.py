@@ -1,5 +1,7 @@
 """No single front-end, wall clock or controller moves the cluster clock."""
 
+import math
+
 import pytest
 
 from runctl.frontend.cluster_clock import ClusterClock
@@ -146,3 +148,15 @@ def test_first_clock_that_is_behind_the_wall_clock_may_lag_until_it_has_lasted(w
     assert to_seconds(driver.clock.get_possible_lag_ticks(driver.now)) == pytest.approx(expected_lag_s, abs=0.01)
     driver.poll_frontends(30, 0, wall_error_s=wall_errors_s[-1])
     assert driver.clock.get_possible_lag_ticks(driver.now) == 0
+
+
+@pytest.mark.parametrize(("cached_error_s", "expected_delay_s"), [(100, 0), (0, math.inf), (DAY_S, 100), (None, 100)])
+def test_readout_without_a_reference_confirms_a_lead_by_its_cache_or_after_that_lead(cached_error_s, expected_delay_s):
+    driver = ClockDriver(0)
+    if cached_error_s is not None:
+        driver.clock.cached_offset_ticks = driver.compute_tick(cached_error_s) - to_ticks(driver.now)
+    elapsed_s = 0
+    for duration_s in (3, 95, 5, 200):
+        driver.poll_frontends(duration_s, 100)
+        elapsed_s += duration_s
+        assert driver.clock.is_confirmed == (elapsed_s > expected_delay_s)

@@ -169,6 +169,7 @@ class CellTerm(ActiveTerm):
             membership,
             lambda: self.store.directives,
             clock.get_passed_tick,
+            clock.get_present_tick,
             archive.list_recovered_ranges,
         )
         MoveService(self.router, table, membership, leases, self.store)

@@ -10,7 +10,7 @@ from runctl.controller.servers.membership import Membership
 from runctl.frontend.outages import select_latest_outage
 from runctl.log.commit import LogFacts
 from runctl.log.requests import LogRequest
-from runctl.model.gaps import Gap
+from runctl.model.gaps import Gap, clip_gaps
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.leases import SlotRecord, WriterRole
 from runctl.model.schedule import compute_max_lookback_s
@@ -50,6 +50,7 @@ class FactCollector:
         history: Sequence[RequestIndex],
         membership: Membership,
         get_past_tick: Callable[[], Tick | None],
+        get_present_tick: Callable[[], Tick | None],
         list_archived_ranges: ArchivedRangeLookup,
     ) -> None:
         """`get_past_tick` returns a tick that the detector has certainly passed, or None if no clock can be trusted.
@@ -63,6 +64,7 @@ class FactCollector:
         self._membership = membership
         self._clock = membership.clock
         self._get_past_tick = get_past_tick
+        self._get_present_tick = get_present_tick
         self._list_archived_ranges = list_archived_ranges
         self._start_time = self._clock.time
 
@@ -114,7 +116,7 @@ class FactCollector:
             committed_extents=self._table.extents.list_values(slot, stream),
             committed_losses=self._table.losses.list_losses(slot, stream),
             reported_extents=progress.extents[slot, stream],
-            reported_losses=progress.losses[slot, stream],
+            reported_losses=self._list_past_losses(slot, stream),
             unsavable=self._list_unsavable_ranges(record, current_request) if current_request else [],
             requested=merge_ranges(ticks for request in requests for ticks in request.ranges),
             has_all_requests=slot_spec is not None and stream is not slot_spec.dump_stream and not is_schedule_outdated,
@@ -129,6 +131,13 @@ class FactCollector:
             history=clip_ranges(history, MIN_TICK, self._get_past_tick() or MAX_TICK) if history else [],
             archived=self._list_archived_ranges(slot, stream).ranges if is_rebuilding(record) else [],
         )
+
+    def _list_past_losses(self, slot: SlotId, stream: Stream) -> list[Gap]:
+        """Return the reported losses up to this controller's clock. A writer's clock may be ahead of it."""
+        losses, present_tick = self._progress.losses[slot, stream], self._get_present_tick()
+        if not losses or present_tick is None or losses[-1].end_tick <= present_tick:
+            return losses
+        return clip_gaps(losses, MIN_TICK, floor_to_grid(present_tick, self._membership.spec.grid_ticks))
 
     def _is_schedule_outdated(self, record: SlotRecord) -> bool:
         """Return whether one of the slot's writers follows a newer schedule than this controller has.

@@ -65,12 +65,15 @@ class LogReconciler:
         membership: Membership,
         get_directives: Callable[[], Directives],
         get_past_tick: Callable[[], Tick | None],
+        get_present_tick: Callable[[], Tick | None],
         list_archived_ranges: ArchivedRangeLookup,
     ) -> None:
         self._table = table
         self._progress = progress
         self._requests = requests
-        self._facts = FactCollector(table, progress, requests, history, membership, get_past_tick, list_archived_ranges)
+        self._facts = FactCollector(
+            table, progress, requests, history, membership, get_past_tick, get_present_tick, list_archived_ranges
+        )
         self._membership = membership
         self._work = work = progress.work
         self._get_directives = get_directives
