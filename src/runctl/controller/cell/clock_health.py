@@ -64,11 +64,11 @@ class ClockHealth:
             for address, (time, ticks) in errors.items()
             if 0 < ticks < max_lead_ticks and now - time < MAX_SAMPLE_AGE_S
         }
-        slots = {
+        slots = [
             spec
             for spec in filter(None, map(self._membership.spec.slots_by_id.get, self._leading_slots))
             if spec.frontend not in leading and self._leading_slots[spec.slot] > max_tick
-        }
+        ]
         if slots := self._select_included(slots):
             slot_ids = sorted(slot.slot for slot in slots)
             yield Condition(
@@ -81,7 +81,7 @@ class ClockHealth:
                 slots=tuple(slot_ids),
             )
 
-    def _select_included(self, slots: Iterable[SlotSpec]) -> set[SlotSpec]:
+    def _select_included(self, slots: Iterable[SlotSpec]) -> list[SlotSpec]:
         exclusions = self._requests.schedule.exclusions
         excluded_slots = collect_slots(exclusion for exclusion in exclusions if exclusion.stop_tick == MAX_TICK)
-        return {slot for slot in slots if slot.slot not in excluded_slots}
+        return [slot for slot in slots if slot.slot not in excluded_slots]
