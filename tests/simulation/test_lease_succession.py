@@ -10,7 +10,7 @@ import pytest
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import SUCCESSOR_EPOCH_COUNT, WriterRole
-from runctl.protocol.queries import MoveSlots
+from runctl.protocol.queries import GetHealth, GetSlots, MoveSlots
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, wait_until
 from tests.simulation.test_fencing_rules import is_listed
@@ -142,3 +142,21 @@ def test_resumed_writer_reports_no_loss_of_ticks_whose_other_copy_is_down():
         assert not cluster.read_table(LOSSES)
 
     run_script(play_script, edit_spec=use_two_replicas)
+
+
+@pytest.mark.parametrize("roles", [[WriterRole.OWNER], [WriterRole.OWNER, WriterRole.STANDBY]], ids=["owner", "both"])
+def test_status_without_a_store_shows_that_a_resumed_owner_saves(roles):
+    async def play_script(cluster, operator):
+        await asyncio.sleep(1)
+        owner = cluster.read_slot_record(1).owner.node
+        for _ in cut_store(cluster):
+            faults.restart_nodes(cluster, faults.list_writers(cluster, *roles))
+            await asyncio.sleep(10)
+            (status,) = (await operator.controller.call(GetSlots(1))).slots
+            keys = {condition.key for condition in (await operator.controller.call(GetHealth())).conditions}
+            assert not keys & {"slots_not_saving", "servers_slow"}
+            assert status.process == owner
+            assert sum(status.bytes_per_s.values()) > 0
+            assert status.unsaved_age_s < 1
+
+    run_script(play_script)

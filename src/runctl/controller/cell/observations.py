@@ -26,7 +26,9 @@ from runctl.model.outcomes import OVERRUN_HORIZON_S, STALL_TIMEOUT_S, OutcomeTra
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import (
     MAX_TICK,
+    MIN_TICK,
     Tick,
+    clip_ranges,
     intersect_ranges,
     subtract_ranges,
     to_seconds,
@@ -101,7 +103,7 @@ class SlotObserver:
         self, slot: SlotSpec, report: SlotProgress, now: float, present_tick: Tick
     ) -> SlotObservation | None:
         """Return None for an overrun that may not have happened. The slot is then `degraded` for lack of a report."""
-        saved_ticks, unsaved_tick, due_tick = self._inspect_logs(slot, present_tick)
+        saved_ticks, unsaved_tick, due_tick = self._inspect_logs(slot, present_tick, self._find_resume_tick(report))
         self.leading_slots.pop(slot.slot, None)
         if max(saved_ticks) > present_tick:
             self.leading_slots[slot.slot] = max(saved_ticks)
@@ -140,10 +142,22 @@ class SlotObserver:
             frontend_latency_s=report.frontend_latency_s,
         )
 
-    def _inspect_logs(self, slot: SlotSpec, present_tick: Tick) -> tuple[list[Tick], Tick, Tick]:
+    def _find_resume_tick(self, report: SlotProgress) -> Tick:
+        """Return the first tick that the writer has saved under a resumed lease, or MIN_TICK if it has no such lease.
+
+        Its predecessor's last saves were never reported, so until a fence finds them, they look like a stall here.
+        The writer has learned them from storage, and its own unsaved age covers the earlier ticks.
+        """
+        if not any(report.epoch in lease.epochs[1:] for lease in self._table.get_record(report.slot).leases):
+            return MIN_TICK
+        extents = (extent for log in report.streams for extent in log.extents if extent.epoch == report.epoch)
+        return min((extent.start_tick for extent in extents), default=MIN_TICK)
+
+    def _inspect_logs(self, slot: SlotSpec, present_tick: Tick, resume_tick: Tick) -> tuple[list[Tick], Tick, Tick]:
         """Return each log's saved tick, the oldest requested tick that is not saved, and the earliest due tick.
 
         The last two may be MAX_TICK. Data that a wrong clock has placed beyond a hole at `present_tick` is ignored.
+        So are the holes before `resume_tick`, except for their reported losses.
         """
         saved_ticks, unsaved_tick, due_tick = [], MAX_TICK, MAX_TICK
         for stream in slot.streams:
@@ -161,7 +175,7 @@ class SlotObserver:
                 for tick_range in intersect_ranges(unsaved, lost := list_gap_ranges(losses)):
                     self._tracker.record_loss(slot.slot, Gap(*tick_range, GapReason.RING_OVERRUN))
                 unsaved = subtract_ranges(unsaved, lost)
-            if unsaved:
+            if unsaved := clip_ranges(unsaved, resume_tick, MAX_TICK):
                 unsaved_tick = min(unsaved_tick, unsaved[0][0])
                 due_tick = min(due_tick, max(unsaved[0][0], request.find_accepted_tick(unsaved[0][0])))
         return saved_ticks, unsaved_tick, due_tick

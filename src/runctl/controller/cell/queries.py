@@ -82,13 +82,13 @@ class SlotQueries:
         if is_unheard and record.owner and state in (CaptureState.UNOWNED, CaptureState.RECOVERING):
             state = None
         owner = None if state is CaptureState.UNOWNED else _find_owner(self._membership, self._table, slot)
-        # A restarted process has the owner's name, but not its lease.
-        if owner and owner.writer != record.owner:
-            owner = None
         lease, standby = (
             record.find_lease(WriterRole.OWNER),
             self._membership.find_writer_member(record.find_writer(WriterRole.STANDBY)),
         )
+        # A restarted process has the owner's name, but not its lease until it has resumed that.
+        if owner and owner.writer != record.owner and not self._progress.find_lease_report(slot, lease):
+            owner = None
         latest_extent = max(
             (extent for stream in spec.streams for extent in self._progress.extents[slot, stream]),
             key=lambda extent: extent.end_tick,

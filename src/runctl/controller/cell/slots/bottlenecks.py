@@ -10,6 +10,7 @@ from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Membership
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import SlotId
+from runctl.model.leases import Writer, WriterRole
 from runctl.protocol.leases import Bottleneck, CaptureState, ReportProgress
 
 # Shorter episodes are normal in a look-back. An episode of help also ends only after a pause of this length.
@@ -58,7 +59,7 @@ class BottleneckMonitor:
         owned_slots = self._table.slots_by_owner.get(report.writer, ())
         for progress in report.slots:
             if progress.saved_share and progress.slot not in owned_slots:
-                self._record_help(progress.slot)
+                self._record_help(progress.slot, report.writer)
 
     def _seems_healthy(self, node: str) -> bool:
         """A node that is down, or reports a failed or slow disk or a failed link, has a condition of its own."""
@@ -68,9 +69,12 @@ class BottleneckMonitor:
         report = member.storage_report
         return not report.is_data_link_down and report.sync_latency_s <= self._membership.timing.flush_interval_s
 
-    def _record_help(self, slot: SlotId) -> None:
-        owner, now = self._table.get_record(slot).owner, self._membership.clock.time
-        report = self._progress.find_current_report(owner)
+    def _record_help(self, slot: SlotId, helper: Writer) -> None:
+        record, now = self._table.get_record(slot), self._membership.clock.time
+        owner, report = record.owner, self._progress.find_lease_report(slot, record.find_lease(WriterRole.OWNER))
+        # A restarted process that has resumed the owner's lease does not help that owner.
+        if report and report.message.writer == helper:
+            return
         progress = report.slots.get(slot) if report else None
         is_alive = owner is not None and owner.node in self._membership.alive_nodes
         if owner is None or not is_alive or (progress and progress.saved_share >= MIN_OWNER_SHARE):

@@ -23,7 +23,7 @@ from runctl.model.extents import (
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap, GapReason, clip_gaps, merge_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
-from runctl.model.leases import SlotRecord, Writer, WriterRole
+from runctl.model.leases import Lease, SlotRecord, Writer, WriterRole
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, subtract_ranges
 from runctl.model.timing import STALL_TIMEOUT_S
 from runctl.protocol.leases import CaptureState, ProgressReceipt, ReportProgress, SlotProgress
@@ -129,6 +129,13 @@ class ProgressTable:
             report and report.applied_time >= self.get_expiry_time() and not self._membership.has_exited(writer)
         )
         return report if is_current else None
+
+    def find_lease_report(self, slot: SlotId, lease: Lease | None) -> WriterReport | None:
+        """Return the current report of the writer of `lease`, or of a later incarnation that has resumed `lease`."""
+        if lease is None or lease.writer is None or (report := self.writer_reports.get(lease.writer.node)) is None:
+            return None
+        is_holder = report.message.writer == lease.writer or report.get_epoch(slot) in lease.epochs
+        return self.find_current_report(report.message.writer) if is_holder else None
 
     def list_confirmed_slots(self) -> set[SlotId]:
         """Return most of the slots whose state is CAPTURING, at a fraction of the cost of `get_state`."""
@@ -242,15 +249,16 @@ class ProgressTable:
     def _is_representative(self, writer: Writer, progress: SlotProgress) -> bool:
         """A slot is described by a writer that is capturing if there is one, and by its owner if that is no worse."""
         leases = self._table.get_record(progress.slot).list_valid_leases()
-        is_owner = any(lease.role is WriterRole.OWNER and lease.writer == writer for lease in leases)
+        own_leases = [lease for lease in leases if lease.writer == writer or progress.epoch in lease.epochs]
+        is_owner = any(lease.role is WriterRole.OWNER for lease in own_leases)
         rank = _rank_progress(progress, is_owner)
         for lease in leases if rank != (True, True) else ():
-            report = self.find_current_report(lease.writer) if lease.writer != writer else None
+            report = self.find_lease_report(progress.slot, lease) if lease not in own_leases else None
             other = report.slots.get(progress.slot) if report else None
             is_alive = report is not None and report.message.writer.node in self._membership.alive_nodes
             if other and _rank_progress(other, lease.role is WriterRole.OWNER and is_alive) > rank:
                 return False
-        return is_owner or any(lease.writer == writer for lease in leases)
+        return bool(own_leases)
 
     def _withdraw_confirmation(self, old: SlotRecord, _new: SlotRecord) -> None:
         if old.owner and old.owner.node in self._confirmed_slots:
