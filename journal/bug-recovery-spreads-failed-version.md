@@ -6,10 +6,10 @@
 
 **Cause:** The recovery restored the configuration, but only etcd had the good version and the checkpoints.
 
-**Fix:** The run controller gives every agent the records of the unfinished rollouts, and the agents keep them on disk. A recovery writes back the newest, and the replicas start with the good version. Run controllers keep the last checkpoints in memory, and write back those that the store lacks.
+**Fix:** The run controller gives every agent the records of the unfinished rollouts, and the agents keep them on disk. A recovery writes back the newest, and the replicas start with the good version. It deletes the older store's other records: the first fix kept them, and a tester of that fix saw a rollback revive a halt that had ended. Run controllers keep the last checkpoints in memory, and write back those that the store lacks.
 
 If the controllers restart while etcd has lost the checkpoints, followers begin as on a first start. That stays open. Checkpoints change every second and hold up to 200 kB, so they are not copied to the agents, and the controllers' disks are usually lost together with etcd's. Letting a running follower hand in its own checkpoint has not been tried: its token cannot be checked against a store without its record.
 
-**Test:** The last two tests of `tests/cluster/store/test_process_recovery.py`. One case is an expected failure.
+**Test:** The last three tests of `tests/cluster/store/test_process_recovery.py`. One case is an expected failure.
 
 **Cost:** One message to each agent per term and per change of a rollout. An unfinished rollout begins again. `config rollback` still needs the older file, which only a backup has.

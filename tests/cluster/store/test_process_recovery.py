@@ -1,7 +1,11 @@
 """Declared processes after etcd has gone back, or has been lost."""
 
+import gzip
+import json
+
 import pytest
 
+from runctl.agent.cache import FILE_NAME
 from runctl.api.errors import ApiError
 from runctl.model.identifiers import NodeKind
 from runctl.sdk.follower_state import decode_state
@@ -89,6 +93,36 @@ def test_recovery_starts_the_good_version_of_an_unfinished_rollout(start_cluster
     assert set(starts_path.read_text().splitlines()) - {"good 0"} == expected_starts - {"good 0"}
     conditions = {condition.key for condition in cluster.client.get_status().conditions}
     assert ("rollout_halted/rolled" in conditions) == is_halted
+
+
+def test_rollback_revives_no_halt_of_a_version_that_has_since_become_good(start_cluster, tmp_path):
+    gate_path, starts_path = tmp_path / "gate", tmp_path / "starts"
+    old_version = build_shell_process("rolled", f"echo old > {starts_path}; exec sleep 1000", min_ready_s=0.5)
+    new_version = build_shell_process("rolled", f"test -e {gate_path} && exec sleep 1000", min_ready_s=4)
+    cluster = start_cluster(overrides={"processes": [old_version]})
+    wait_for_replicas(cluster)
+    declare_processes(cluster, new_version)
+    wait_until(lambda: "rollout_halted" in list_event_kinds(cluster))
+    cluster.inject_fault("snapshot-disk", *list_etcd_targets(cluster))
+
+    def have_agents_seen_no_rollout():
+        paths = [cluster.get_server_directory(server) / FILE_NAME for server in cluster.spec.servers_by_name]
+        return not any(json.loads(gzip.decompress(path.read_bytes()))["rollouts"] for path in paths)
+
+    gate_path.touch()
+    wait_until(lambda: not have_agents_seen_no_rollout())
+    declare_processes(cluster, old_version)
+    wait_until(have_agents_seen_no_rollout)
+    declare_processes(cluster, new_version)
+    wait_until(lambda: not have_agents_seen_no_rollout())
+    wait_until(have_agents_seen_no_rollout)
+    replicas = wait_for_replicas(cluster)
+    starts_path.unlink()
+
+    cluster.inject_fault("rollback-disk", *list_etcd_targets(cluster))
+    wait_for_new_replicas(cluster, replicas)
+    assert "rollout_halted/rolled" not in {condition.key for condition in cluster.client.get_status().conditions}
+    assert not starts_path.exists()
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term_store import TermStore
+from runctl.etcd.keys import SPEC
 from runctl.etcd.mirror import TableView
 from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS
@@ -72,7 +73,14 @@ class ProcessRecovery:
 
     def build_transaction(self, seen_epoch: int) -> Transaction:
         """Every replica is placed again, with an epoch that derives from this term."""
-        puts = {REPLICA_EPOCH.prefix: REPLICA_EPOCH.encode(seen_epoch)}
-        for name, record in self._rollouts.records.items():
-            puts[ROLLOUTS.build_key(name)] = ROLLOUTS.encode(replace(record, is_recovered=True))
-        return Transaction({}, puts, list(self._store.mirror.get_view(REPLICAS).values))
+        mirror = self._store.mirror
+        records = stored = mirror.get_view(ROLLOUTS).values
+        stored_spec = mirror.get_view(SPEC).get()
+        # The agents' records are the newer ones unless they precede the store's last `apply`.
+        if self._rollouts.version and self._rollouts.spec_applied_time >= (
+            stored_spec.applied_time if stored_spec else 0
+        ):
+            records = {ROLLOUTS.build_key(name): record for name, record in self._rollouts.records.items()}
+        puts = {key: ROLLOUTS.encode(replace(record, is_recovered=True)) for key, record in records.items()}
+        puts[REPLICA_EPOCH.prefix] = REPLICA_EPOCH.encode(seen_epoch)
+        return Transaction({}, puts, [*mirror.get_view(REPLICAS).values, *sorted(stored.keys() - records.keys())])
