@@ -2,7 +2,6 @@
 
 from runctl.api.errors import UnauthenticatedError
 from runctl.api_server.context import ApiContext
-from runctl.etcd.keys import SPEC
 from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS
 from runctl.etcd.store import DEFAULT_TIMEOUT_S, StoreUnavailableError
 from runctl.model.processes import ReplicaRecord
@@ -27,9 +26,8 @@ async def read_replica(
 
 
 async def _was_removed(context: ApiContext, epoch: int, timeout_s: float) -> bool:
-    removed, spec = (await context.store.get_keys([REPLICA_EPOCH.prefix, SPEC.prefix], timeout_s)).entries
-    # Releases up to 0.3.0 removed replicas without writing REPLICA_EPOCH.
-    return REPLICA_EPOCH.decode(removed.value) >= epoch if removed.value else spec.value is not None
+    highest_epoch, _ = await context.read_record(REPLICA_EPOCH, timeout_s=timeout_s)
+    return (highest_epoch or 0) >= epoch
 
 
 async def read_current_replica(context: ApiContext, name: str, epoch: int) -> tuple[ReplicaRecord, int]:

@@ -62,9 +62,9 @@ def test_epoch_that_is_replaced_after_its_authentication_cannot_write(api, monke
         (4, None, True, False),
         (None, 4, True, False),
         (None, 5, True, True),
-        (None, None, True, True),
+        (None, None, True, False),
     ],
-    ids=["wiped", "rolled_back", "before_placement", "removed", "removed_by_0.3.0"],
+    ids=["wiped", "rolled_back", "before_placement", "removed", "before_any_process"],
 )
 def test_replica_is_refused_only_by_a_store_that_has_had_its_epoch(
     api, stored_epoch, removed_epoch, has_spec, is_stale

@@ -214,7 +214,8 @@ class ReplicaReconciler:
                 del self._unproven[name]
 
     async def _commit_plan(self, plan: ProcessPlan) -> None:
-        if plan.removals and not await self._store_highest_epoch():
+        is_epoch_stored = self._store.mirror.get_view(REPLICA_EPOCH).get() is not None
+        if (plan.removals or not is_epoch_stored) and not await self._store_highest_epoch():
             self._changed.notify()
             return
         changes: list[tuple[str, str, ReplicaRecord | None]] = [(name, "", None) for name in plan.removals]
@@ -229,7 +230,13 @@ class ReplicaReconciler:
     async def _store_highest_epoch(self) -> bool:
         """A store whose highest epoch fell with a removal would look older than the cluster."""
         view, key = self._store.mirror.get_view(REPLICA_EPOCH), REPLICA_EPOCH.prefix
-        epoch = max([view.get() or 0, *(replica.epoch for replica in self._agents.replicas.values())])
+        # Releases up to 0.3.0 removed replicas without this key, so its first value covers all earlier terms.
+        epoch = max(
+            [
+                view.get() or self._store.term * EPOCHS_PER_TERM,
+                *(replica.epoch for replica in self._agents.replicas.values()),
+            ]
+        )
         transaction = Transaction({key: view.get_revision()}, {key: REPLICA_EPOCH.encode(epoch)})
         return await self._store.batches.submit(transaction) is Outcome.APPLIED
 
