@@ -6,7 +6,7 @@
 
 **Cause:** The recovery restored the configuration, but only etcd had the good version and the checkpoints.
 
-**Fix:** The run controller gives every agent the records of the unfinished rollouts, and the agents keep them on disk. A recovery writes back the newest, and the replicas start with the good version. It deletes the older store's other records: the first fix kept them, and a tester of that fix saw a rollback revive a halt that had ended. Run controllers keep the last checkpoints in memory, and write back those that the store lacks.
+**Fix:** The run controller gives every agent the records of the unfinished rollouts, and the agents keep them on disk. A recovery writes back the newest, and the replicas start with the good version. It deletes the older store's other records: the first fix kept them, and a tester of that fix saw a rollback revive a halt that had ended. Run controllers keep the last checkpoints in memory, and write back those of a process of which the store has none. The first fix wrote back each absent one, and a tester of that fix saw a new checkpoint beside an old one omit 8 s from the states (`tests/unit/controller/test_checkpoint_cache.py`).
 
 If the controllers restart while etcd has lost the checkpoints, followers begin as on a first start. That stays open. Checkpoints change every second and hold up to 200 kB, so they are not copied to the agents, and the controllers' disks are usually lost together with etcd's. Letting a running follower hand in its own checkpoint has not been tried: its token cannot be checked against a store without its record.
 

@@ -36,9 +36,17 @@ class CheckpointCache:
         """A process that is removed and declared again starts without its checkpoints."""
         self._checkpoints = {key: item for key, item in self._checkpoints.items() if _get_process_name(key) in names}
 
+    def is_stored(self, key: str) -> bool:
+        return key in self._view.values
+
     def list_lost_checkpoints(self) -> dict[str, Checkpoint]:
-        """An older checkpoint is not lost: its state matches its position, so it only makes the follower read again."""
-        return {key: item for key, item in self._checkpoints.items() if key not in self._view.values}
+        """Return those of the processes of which the store has none.
+
+        Replicas hand slots over, so a process's checkpoints are consistent only as a set. An older set is not lost: its
+        states match its positions, so it only makes the replicas read again.
+        """
+        stored_names = set(map(_get_process_name, self._view.values))
+        return {key: item for key, item in self._checkpoints.items() if _get_process_name(key) not in stored_names}
 
 
 def _get_process_name(key: str) -> str:
@@ -53,6 +61,8 @@ class ProcessRecovery:
 
     def __post_init__(self) -> None:
         self._rollouts = UnfinishedRollouts()
+        # It keeps the rest of a set that an attempt has restored in part.
+        self._lost_checkpoints: dict[str, Checkpoint] = {}
 
     async def fetch_rollouts(self, agents: Iterable[Member], timeout_s: float) -> None:
         async def ask_agent(agent: Member) -> None:
@@ -65,9 +75,11 @@ class ProcessRecovery:
 
     async def restore_checkpoints(self) -> bool:
         """Return whether the store has them all. Together they can exceed the limit of one transaction."""
+        self._lost_checkpoints |= self._checkpoints.list_lost_checkpoints()
         commits = (
             self._store.commit(Transaction({key: ABSENT_REVISION}, {key: CHECKPOINTS.encode(checkpoint)}))
-            for key, checkpoint in self._checkpoints.list_lost_checkpoints().items()
+            for key, checkpoint in self._lost_checkpoints.items()
+            if not self._checkpoints.is_stored(key)
         )
         return all(result.outcome is Outcome.APPLIED for result in await asyncio.gather(*commits))
 
