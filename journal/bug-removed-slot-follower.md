@@ -11,8 +11,9 @@ it.
 
 **Fix:** `POST /follow` reads the log. A checkpoint keeps the slot until a controller says that the log has no saved
 tick after the position. `GET /slots/N/log` first opens the log, which refuses an unknown slot, and then waits. A
-removed slot keeps its cell, so this also works with several cells. By reading, the slot is still dropped at once for a
-live follower, and for one that names a stream that the slot's front-end did not have.
+removed slot keeps its cell, so this also works with several cells. A tester of that fix found two more
+cases. A slot with one stream is now read from its only log, and a follower whose slots have all been removed first reads what they have saved.
+A live follower still drops the slot at once, because it has no ring.
 
 **Test:** `tests/cluster/processes/test_removed_slots.py` and `tests/unit/api/test_follower_shares.py`.
 

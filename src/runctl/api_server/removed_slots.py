@@ -1,34 +1,46 @@
 """A slot that leaves the configuration keeps its log, so a follower keeps the slot until it has read that."""
 
 import asyncio
+from collections.abc import Iterable
 
 from runctl.api_server.context import ApiContext
 from runctl.archive.source import DataSource
 from runctl.model.blocks import LogRange
 from runctl.model.followers import UnreadRanges
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
 from runctl.model.names import MAX_SLOT_ID
 from runctl.model.ticks import MAX_TICK
+from runctl.protocol.queries import LogLayout
 from runctl.transport.errors import TransportError
 
-# A checkpoint waits this long for the controller.
-_QUERY_TIMEOUT_S = 0.5
+# A checkpoint or a follower's read waits this long for the controller.
+REMOVED_SLOTS_TIMEOUT_S = 0.5
 
 
 async def find_unread_removed_slots(context: ApiContext, unread: UnreadRanges, stream: Stream) -> set[SlotId]:
     """Return the slots of `unread` that the configuration lacks, except those known to have no unread saved tick."""
-    start_ticks = {
-        slot: unread[slot][0][0]
-        for slot in unread.keys() - context.spec.slots_by_id.keys()
-        if unread[slot] and 0 <= slot <= MAX_SLOT_ID
-    }
-    if not start_ticks:
-        return set()
+    start_ticks = {slot: unread[slot][0][0] for slot in _select_removed_slots(context, unread) if unread[slot]}
     try:
-        async with asyncio.timeout(_QUERY_TIMEOUT_S):
-            logs = await DataSource(context.controller, context.peers).open_logs(
-                [LogRange(slot, stream, MAX_TICK, MAX_TICK) for slot in start_ticks]
-            )
+        async with asyncio.timeout(REMOVED_SLOTS_TIMEOUT_S):
+            layouts = await _fetch_layouts(context, start_ticks, stream)
     except (TransportError, TimeoutError):
         return set(start_ticks)
-    return {slot for (slot, _), log in logs.items() if start_ticks[slot] < log.layout.saved_tick}
+    return {slot for slot, layout in layouts.items() if start_ticks[slot] < layout.saved_tick}
+
+
+async def resolve_removed_streams(context: ApiContext, slots: Iterable[SlotId], stream: Stream) -> dict[SlotId, Stream]:
+    """Return the stream that served `stream`, for each of `slots` that the configuration lacks and that has a log."""
+    layouts = await _fetch_layouts(context, _select_removed_slots(context, slots), stream)
+    return {slot: layout.stream for slot, layout in layouts.items()}
+
+
+def _select_removed_slots(context: ApiContext, slots: Iterable[SlotId]) -> list[SlotId]:
+    return [slot for slot in slots if slot not in context.spec.slots_by_id and 0 <= slot <= MAX_SLOT_ID]
+
+
+async def _fetch_layouts(context: ApiContext, slots: Iterable[SlotId], stream: Stream) -> dict[SlotId, LogLayout]:
+    """Return each slot's log of `stream`, or else its only log: a front-end with one stream uses it for both."""
+    if not (ranges := [LogRange(slot, other, MAX_TICK, MAX_TICK) for slot in slots for other in FRONTEND_STREAMS]):
+        return {}
+    logs = await DataSource(context.controller, context.peers).open_logs(ranges)
+    return {slot: log.layout for (slot, other), log in logs.items() if other is stream or (slot, stream) not in logs}

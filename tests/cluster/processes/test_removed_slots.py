@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from runctl.api.schemas.replicas import FollowRequest
 from runctl.model.blocks import LogRange, iterate_records
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import MAX_TICK
@@ -27,6 +28,14 @@ for batch in follower:
 """
 
 
+def remove_last_slot(cluster):
+    config = cluster.read_config()
+    frontend = config["modules"][-1]["frontends"][-1]
+    frontend["slots"] = frontend["slots"].replace(f"-{REMOVED_SLOT}", f"-{REMOVED_SLOT - 1}")
+    cluster.apply_config(config)
+    wait_until(lambda: len(cluster.client.list_slots()) == REMOVED_SLOT)
+
+
 @pytest.fixture(scope="module")
 def output_directory(tmp_path_factory):
     return tmp_path_factory.mktemp("follower")
@@ -41,11 +50,7 @@ def cluster(start_module_cluster, output_directory):
     wait_until((output_directory / "started").exists)
     cluster.client.start_run(duration_s=2, rolls_over=False)
     wait_until(lambda: cluster.client.get_run(1).state == "stopped")
-    config = cluster.read_config()
-    frontend = config["modules"][-1]["frontends"][-1]
-    frontend["slots"] = frontend["slots"].replace(f"-{REMOVED_SLOT}", f"-{REMOVED_SLOT - 1}")
-    cluster.apply_config(config)
-    wait_until(lambda: len(cluster.client.list_slots()) == REMOVED_SLOT)
+    remove_last_slot(cluster)
     return cluster
 
 
@@ -75,3 +80,12 @@ def test_follower_that_is_behind_gets_the_saved_data_and_then_drops_the_slot(clu
     assert (
         sorted(json.loads(cluster.client.get_checkpoint("late-0").state).get(str(REMOVED_SLOT), [])) == expected_ticks
     )
+
+
+def test_removed_slot_with_one_stream_serves_a_follower_of_the_other(start_cluster):
+    cluster = start_cluster(overrides={"processes": [], "modules.m2.frontends.0.streams": ["raw"]})
+    cluster.client.start_run(duration_s=1, rolls_over=False)
+    run = wait_until(lambda: (run := cluster.client.get_run(1)).state == "stopped" and run)
+    remove_last_slot(cluster)
+    request = FollowRequest(stream="reduced", unread={REMOVED_SLOT: [(run.start_tick, MAX_TICK)]}, wait_s=1)
+    wait_until(lambda: any(block.gap_reason is None for block in cluster.client.read_unread_ranges(request)))

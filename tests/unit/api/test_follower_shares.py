@@ -41,3 +41,9 @@ def test_removed_slot_is_kept_while_no_controller_can_say_where_its_log_ends(api
     unread = replica.save_checkpoint(CheckpointRequest()).unread | {16: [(10, MAX_TICK)]}
     api.stop_controller()
     assert replica.save_checkpoint(CheckpointRequest(unread=unread, state="{}")).unread == unread
+
+
+def test_follower_whose_slots_were_all_removed_keeps_the_unread_ones(api):
+    api.stop_controller()
+    request = CheckpointRequest(slots="16", unread={16: [(10, MAX_TICK)]}, state="{}")
+    assert place_replica(api, 1).save_checkpoint(request).unread == request.unread

@@ -28,6 +28,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
+from runctl.api_server.removed_slots import resolve_removed_streams
 from runctl.api_server.store_guard import StoreGuard
 from runctl.archive.following import has_unlocated_range
 from runctl.archive.read_cache import ReadCache
@@ -89,7 +90,8 @@ async def get_log_position(
 ) -> LogPosition:
     """Return a valid `start_tick` for reading the log: the grid point at or before `tick`, or else the saved tick."""
     slot_spec = context.spec.slots_by_id.get(slot)
-    log_stream = slot_spec.resolve_stream(Stream(stream)) if slot_spec else Stream(stream)
+    removed_streams = await resolve_removed_streams(context, [slot], Stream(stream))
+    log_stream = slot_spec.resolve_stream(Stream(stream)) if slot_spec else removed_streams.get(slot, Stream(stream))
     log = await _open_log(context, LogRange(slot, log_stream, MAX_TICK, MAX_TICK))
     start_tick = log.layout.saved_tick if tick is None else floor_to_grid(tick, context.spec.grid_ticks)
     return LogPosition(stream=log_stream, tick=start_tick)

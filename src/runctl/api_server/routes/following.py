@@ -1,6 +1,7 @@
 """Following many slots with one stateless request per batch."""
 
 import asyncio
+import contextlib
 import time
 
 from fastapi import APIRouter, Response
@@ -13,10 +14,10 @@ from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
+from runctl.api_server.removed_slots import REMOVED_SLOTS_TIMEOUT_S, resolve_removed_streams
 from runctl.archive.following import SavedBatch, has_unlocated_range, iterate_readable_ranges
 from runctl.model.blocks import LogRange, raise_epochs
 from runctl.model.identifiers import Stream
-from runctl.model.names import MAX_SLOT_ID
 from runctl.model.ticks import MIN_TICK, to_seconds
 from runctl.transport.errors import TransportError
 
@@ -34,14 +35,19 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
     The body is empty if there is none within `wait_s`.
     """
     slots, stream = context.spec.slots_by_id, Stream(request.stream)
-    # A removed slot has no ring, but it keeps its log.
-    unread = [
-        LogRange(slot, slots[slot].resolve_stream(stream) if slot in slots else stream, *tick_range)
-        for slot, tick_ranges in request.unread.items()
-        if slot in slots or (not request.live and 0 <= slot <= MAX_SLOT_ID)
-        for tick_range in tick_ranges
-    ]
+    streams = {slot: slots[slot].resolve_stream(stream) for slot in request.unread.keys() & slots.keys()}
     try:
+        # A removed slot has no ring, but it keeps its log.
+        if not request.live:
+            with contextlib.suppress(TransportError, TimeoutError):
+                async with asyncio.timeout(REMOVED_SLOTS_TIMEOUT_S):
+                    streams |= await resolve_removed_streams(context, request.unread, stream)
+        unread = [
+            LogRange(slot, streams[slot], *tick_range)
+            for slot, tick_ranges in request.unread.items()
+            if slot in streams
+            for tick_range in tick_ranges
+        ]
         if request.live:
             batch = await _read_live_blocks(context, unread, request.wait_s)
         else:

@@ -1,6 +1,6 @@
 """What a replica of a declared process stores about itself. Each write compares its record, and so its epoch."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Set
 
 from fastapi import APIRouter
 from msgspec.structs import replace
@@ -55,15 +55,16 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
     reply = CheckpointInfo(unread={}, state=EMPTY_STATE)
 
     async def build_transaction(replica: ReplicaRecord) -> Transaction:
-        assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots)
         key = CHECKPOINTS.build_key(replica.process.name, replica.index)
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
         state = request.state or (old.state if old else EMPTY_STATE)
         is_starting = request.state is None and not request.unread
         unread = (old.unread if old else {}) | request.unread
-        if not request.live:
-            removed_slots = await find_unread_removed_slots(context, unread, Stream(request.stream))
-            assignment |= dict.fromkeys(removed_slots, replica.index)
+        removed_slots = (
+            set() if request.live else await find_unread_removed_slots(context, unread, Stream(request.stream))
+        )
+        assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots, removed_slots)
+        assignment |= dict.fromkeys(removed_slots, replica.index)
         share = {slot for slot, index in assignment.items() if index == replica.index}
         first_start = old.first_start if old else None
         if first_start and not request.live and (present_tick := context.clock.get_confirmed_tick()):
@@ -172,7 +173,11 @@ async def _commit_as_replica(
 
 
 def _assign_selected_slots(
-    spec: ClusterSpec, process_name: str, replica: ReplicaRecord | None, selection: str | None
+    spec: ClusterSpec,
+    process_name: str,
+    replica: ReplicaRecord | None,
+    selection: str | None,
+    unread_removed_slots: Set[SlotId] = frozenset(),
 ) -> dict[SlotId, int]:
     process = next((process for process in spec.processes if process.name == process_name), None)
     if process is None or not process.replicas:
@@ -180,7 +185,7 @@ def _assign_selected_slots(
     if selection is None:
         modules = find_process_modules(spec, [replica.process if replica else process])
         slots = {slot.slot for slot in spec.slots if modules is None or slot.module in modules}
-    elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)):
+    elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)) and not unread_removed_slots:
         raise NotFoundError(f"none of slots {selection[:100]} exists; the slots are {format_slots(spec.slots_by_id)}")
     return assign_slots(slots, process.replicas)
 
