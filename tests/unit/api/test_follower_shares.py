@@ -13,6 +13,11 @@ from runctl.model.ticks import MAX_TICK
 from tests.unit.api.test_checkpoints import place_replica
 
 
+def declare_partitions(config):
+    config["partitions"] = [{"name": "east", "modules": ["m1"]}, {"name": "west", "modules": ["m2"]}]
+    config["processes"][0] |= {"replicas": 1, "partition": "west"}
+
+
 @pytest.mark.parametrize("is_live", [False, True])
 @pytest.mark.parametrize(("slot", "is_redirected"), [(1, False), (99, True)])
 def test_follower_of_a_slot_that_the_server_lacks_tries_the_next_server(api, monkeypatch, is_live, slot, is_redirected):
@@ -25,10 +30,6 @@ def test_follower_of_a_slot_that_the_server_lacks_tries_the_next_server(api, mon
 
 @pytest.mark.parametrize("is_store_available", [True, False])
 def test_share_is_that_of_the_running_version(api, is_store_available):
-    def declare_partitions(config):
-        config["partitions"] = [{"name": "east", "modules": ["m1"]}, {"name": "west", "modules": ["m2"]}]
-        config["processes"][0] |= {"replicas": 1, "partition": "west"}
-
     api.apply_edit(declare_partitions)
     replica = place_replica(api, 1, replace(api.spec.processes[0], partition="east"))
     assert list(replica.save_checkpoint(CheckpointRequest()).unread) == [0, 1, 2, 3]
@@ -47,3 +48,21 @@ def test_follower_whose_slots_were_all_removed_keeps_the_unread_ones(api):
     api.stop_controller()
     request = CheckpointRequest(slots="16", unread={16: [(10, MAX_TICK)]}, state="{}")
     assert place_replica(api, 1).save_checkpoint(request).unread == request.unread
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live follower drops a removed slot at once")
+def test_live_follower_keeps_a_removed_slot_that_may_have_unread_data(api):
+    replica = place_replica(api, 1)
+    unread = replica.save_checkpoint(CheckpointRequest(live=True)).unread | {16: [(10, MAX_TICK)]}
+    api.stop_controller()
+    assert replica.save_checkpoint(CheckpointRequest(live=True, unread=unread, state="{}")).unread == unread
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only etcd has the version of a replica that is new to the server"
+)
+def test_share_of_a_new_replica_is_that_of_its_version_without_etcd(api):
+    api.apply_edit(declare_partitions)
+    replica = place_replica(api, 1, replace(api.spec.processes[0], partition="east"))
+    api.store.is_available = False
+    assert sorted(replica.get_slot_share().unread) == [0, 1, 2, 3]

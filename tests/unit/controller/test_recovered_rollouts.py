@@ -21,7 +21,7 @@ def test_higher_version_counts_only_without_a_later_apply(applied_time, is_resto
     async def call_member(name, *_):
         return replies[name]
 
-    store = SimpleNamespace(mirror=SimpleNamespace(get_view=lambda _: SimpleNamespace(values={})))
+    store = SimpleNamespace(mirror=SimpleNamespace(get_view=lambda _: SimpleNamespace(values={}, get=lambda: None)))
     recovery = ProcessRecovery(store, SimpleNamespace(call_member=call_member), None)
     asyncio.run(recovery.fetch_rollouts([SimpleNamespace(node=SimpleNamespace(name=name)) for name in replies], 1))
     assert (ROLLOUTS.build_key("trigger") in recovery.build_transaction(0).puts) is is_restored
