@@ -10,6 +10,9 @@
 (`api_server/generation_conflicts.py`). If the store's history is only shorter, its configuration is listed once more on top. Moving the backup's generations instead was rejected,
 because logbooks and events name them.
 
+A second model tester found that the new installation's own earlier backup then moved the old generations, without the references of their runs. A backup whose generations
+the store has already moved now changes nothing, and every run that began after a moved generation was applied follows it.
+
 **Test.** `tests/unit/api/test_restored_generations.py`.
 
 **Cost.** The current generation's number changes, although its content does not. The new installation's earlier events keep the old numbers. A dry run does not count the keys that

@@ -6,6 +6,7 @@ move above them, together with the references in its own runs. The applied confi
 
 import time
 from collections.abc import Mapping
+from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, RECOVERED_CONFIG_CHA
 from runctl.etcd.store import LIST_TIMEOUT_S, MAX_OPERATION_COUNT, Entry, Store, Transaction
 from runctl.model.control import RunRecord
 from runctl.model.ticks import Tick
+from runctl.runs.change import MAX_CLOCK_LEAD_S
 from runctl.runs.restoration import build_registry_version_put
 from runctl.runs.tables import CONTROL, RUNS
 
@@ -32,6 +34,8 @@ async def plan_renumbering(
     entries, _ = await store.get_range(CONFIGS.prefix, CONFIGS.prefix_end, timeout_s=LIST_TIMEOUT_S)
     stored = {record.generation: record for record in (CONFIGS.decode(value) for _, value, _ in entries if value)}
     conflicts = [record.generation for record in restored if _has_conflict(record, stored.get(record.generation))]
+    if conflicts and all(_is_renumbered(record, stored) for record in restored if record.generation in conflicts):
+        return None
     if conflicts:
         offset = last_restored + 1 - min(conflicts)
         moves = {generation: generation + offset for generation in range(min(conflicts), spec.generation + 1)}
@@ -54,7 +58,10 @@ async def plan_renumbering(
     compares = {entry.key: entry.revision for entry in (spec_entry, control_entry, *files)}
     if not conflicts:
         return Transaction(compares, puts)
-    references = await _plan_references(store, control_entry, moves, backup_tick)
+    # The moved generations are older than the backup if they come from the restore of another installation.
+    applied_time = datetime.fromtimestamp(min(record.time for record in records) - MAX_CLOCK_LEAD_S, UTC)
+    applied_tick = spec.convert_time_to_tick(applied_time)
+    references = await _plan_references(store, control_entry, moves, min(backup_tick, applied_tick))
     puts |= references.puts
     old_keys = [table.build_key(old) for old in moves for table in (CONFIGS, CONFIG_FILES)]
     if len(puts) + len(old_keys) > MAX_OPERATION_COUNT // 2:
@@ -72,12 +79,20 @@ def _has_conflict(restored: ConfigRecord, stored: ConfigRecord | None) -> bool:
     return (stored.time, stored.operator) != (restored.time, restored.operator)
 
 
+def _is_renumbered(restored: ConfigRecord, stored: Mapping[int, ConfigRecord]) -> bool:
+    """Return whether the store has moved `restored` to a higher generation since its backup."""
+    return any(
+        generation > restored.generation and record == replace(restored, generation=generation)
+        for generation, record in stored.items()
+    )
+
+
 async def _plan_references(
-    store: Store, control_entry: Entry, moves: Mapping[int, int], backup_tick: Tick
+    store: Store, control_entry: Entry, moves: Mapping[int, int], first_tick: Tick
 ) -> Transaction:
     def renumber_run(run: RunRecord) -> RunRecord:
-        # An earlier run comes from a restore, and names a generation of the backup.
-        if run.start_tick < backup_tick:
+        # An earlier run was restored without its generation, which is one of the backup's.
+        if run.start_tick < first_tick:
             return run
         changes = tuple(
             replace(change, generation=moves.get(change.generation, change.generation)) for change in run.config_changes

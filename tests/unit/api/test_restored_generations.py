@@ -11,7 +11,7 @@ from runctl.etcd.keys import SPEC
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
 from runctl.etcd.store import Transaction
 from runctl.model.control import ConfigChange, RunState
-from runctl.model.ticks import MAX_TICK
+from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.runs.tables import CONTROL, RUNS
 from tests.unit.api.test_restored_history import build_run, put_runs
 from tests.unit.api.test_store_backup import put_values, read_table
@@ -72,3 +72,25 @@ def test_generation_that_a_recovery_has_written_keeps_its_number(api, tmp_path):
     put_history(api, "a", "b", "c", changes=[RECOVERED_CONFIG_CHANGE])
     api.client.restore_store(tmp_path / "backup")
     assert read_table(api, SPEC)[0].generation == 3
+
+
+def test_own_backup_from_before_the_renumbering_changes_nothing(api, tmp_path):
+    back_up_old_installation(api, tmp_path / "old")
+    put_history(api, "new1")
+    api.client.back_up_store(tmp_path / "new")
+    for name in ("old", "new"):
+        api.client.restore_store(tmp_path / name)
+    assert read_history(api) == ["old1", "old2", "old3", "new1"]
+    assert [run.config_generation for run in read_table(api, RUNS)] == [2]
+
+
+def test_restored_run_follows_its_generation_when_a_later_backup_moves_it(api, tmp_path):
+    put_history(api, "new1")
+    api.client.back_up_store(tmp_path / "new")
+    backup = decode_backup((tmp_path / "new").read_bytes(), "the backup")
+    (tmp_path / "new").write_bytes(encode_backup(replace(backup, tick=to_ticks(1000))))
+    put_history(api, "old1", "old2")
+    put_runs(api, replace(build_run(2), config_generation=2, start_tick=to_ticks(100), stop_tick=to_ticks(200)))
+    api.client.restore_store(tmp_path / "new")
+    assert read_history(api) == ["new1", "old1", "old2"]
+    assert [run.config_generation for run in read_table(api, RUNS)] == [3]
