@@ -1,3 +1,4 @@
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -103,3 +104,10 @@ def test_old_losses_are_joined_only_with_one_reason_and_across_saved_ticks():
     ]
     writer.set_lease(writer.lease, 0)
     assert (writer.list_queued_ranges(), writer.list_unsaved_ranges([(0, 20)])) == ([(4, 5)], [(3, 4)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writer keeps one entry for each change of the reason")
+def test_losses_with_alternating_reasons_do_not_grow_without_limit():
+    writer, reasons = create_writer(), [GapReason.FRONTEND_DOWN, GapReason.STORAGE_FULL]
+    writer.add_losses([Gap(tick, tick + 1, reasons[tick % 2]) for tick in range(10 * EXACT_LOSS_COUNT)])
+    assert len(writer.losses) <= 2 * EXACT_LOSS_COUNT

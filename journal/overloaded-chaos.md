@@ -1,0 +1,13 @@
+# Chaos on two cells without spare CPU time
+
+`runctl bench chaos --profile two-cells --faults 100 --seed 1`, on a virtual machine whose other cores ran other clusters. A dump on that profile needs about six cores.
+
+| Cores | Result |
+|---|---|
+| 6, shared with a simulation | Five slots lost 0.25 s, after two owners were killed in a row under a starved controller. |
+| 6 | The cluster stayed overloaded for four minutes after the last fault, and the trial timed out without an audit. Daemons went silent, and leases kept changing. |
+| 9 | Ten faults came within 1.5 s, among them two racks' power losses. One cell's controller then lagged etcd for a minute. Ticks were lost as `ring_overrun` (at least 5.5 slot-seconds), and repair had not finished 66 s later. |
+| 9 | Nothing was lost, no healthy slot moved, and the audit passed. The peak unsaved age was 3.0 s. Only etcd's memory failed its limit. |
+
+A sampled profile of the cell controllers in the last trial had no dominant cost: writers' reports took 15%, assignments 9%, and logs, leases and summaries 6% each.
+The cause of the losses is not established, and release 0.3.0 was not run beside these trials.
