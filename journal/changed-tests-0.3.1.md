@@ -135,6 +135,42 @@ Files that the table omits only gained tests or stubs, or lost an `xfail` mark.
 | `simulation/loaded_dump.py`, `test_overload.py`, `test_loan_forecasts.py` | Count leases instead of epochs | As strict. Every lease takes exactly four epochs, and the limits are the same. |
 | `unit/storage/test_log_format.py` | The newer version is 4 | As strict |
 
+### The third reviewer's own changes, and those up to 4f428ade
+
+A fourth independent model reviewer read every change after 814e0808 to a test, fixture, oracle or check that existed then, and agrees with the table above
+except where this one differs. It ran no real cluster, so the verdicts on `cluster/` and `console/` come from reading.
+
+| File | Change | Verdict |
+|---|---|---|
+| `cluster/store/test_archive_recovery.py` | After it failed once, `wait_until_dump_is_restored` also waits until no tick is pending | **Weaker, not restored.** Ticks may be pending while a returned copy is checked. But in those seconds `verify` says "was lost with archive file", and no test shows that now. |
+| `cluster/cells/test_failures.py` | Waits for the dump's number after a plain `send_alert` | **Weaker, not restored.** `check_row_loss_in_dump` accepts any reply without a number. It needs `send_checked_alert`, like the other tests. |
+| `unit/api/test_checkpoints.py` | A store without `replica_epoch` no longer refuses a replica | Was wrong: a store from before the first placement looks the same. **The replacement was weaker, and is restored:** it dropped the replica that 0.3.0 had removed. `simulation/test_replica_epoch.py` requires the controller to cover it, and fails without that code. |
+| `simulation/test_idle_writers.py` | Three cases instead of one | Was wrong, and is as strict. One case has the original delay, help delay and assertion. |
+| `cluster/test_overload_health.py` | A status without a headroom counts with the lowest possible one | Was wrong, and is as strict. Every original assertion again covers every status. |
+| `support/run_checks.py`, `cluster/runs/test_faults.py` | A reply may lack the number only after 1.5 s | Stricter |
+| `cluster/store/test_outdated_bundle.py` | Searches only the output after the wipe, and requires the wait | Stricter |
+| `cluster/store/test_archive_recovery.py` | Two new cases; a fixture deletes the agents' copies of the losses | As strict. Otherwise the agents could supply the losses that the archive must supply. |
+| `unit/controller/test_archive_recovery_order.py` | Checks before and after the removal of duplicates | Stricter |
+| `unit/agent/test_dumps.py`, `unit/archive/test_scrub.py`, `promise_check/test_checks.py` | New cases, and a split helper | Stricter |
+| `promise_check/test_backfill_step.py`, `unit/sim/test_noise_terms.py`, `unit/sim/test_paused_memory.py` | New files | Stricter. Each asserts an exact result of the real function. |
+| `cluster/archive/test_reading.py` | A comment | As strict |
+| `sim/bench/chaos/descriptors.py`, `unit/sim/test_descriptors.py` | An etcd member is exempt for three connections per client | Was wrong, and is as strict for leaks. The exemption is bounded, and a fourth connection or one without a live peer still counts. |
+| `simulation/test_move_results.py` | A real kill instead of a prepared record | Was wrong, and is stricter. A record without a plan now means no moves. The refusal, the `failed` record and every slot's owner are checked. |
+| `simulation/oracle.py`, `sim/audit/log_assembly.py` | A lease's reserved epochs count as listed | As strict. They leave the record with their lease, and are checked then. The oracle's new check is off after a rollback of the store. |
+| `support/leases.py` | Counts leases as `last_epoch // 4` | As strict. The only grant of a new epoch reserves three more. |
+| `unit/controller/test_archive_stalls.py`, `test_disproved_losses.py` | A withdrawn file has a replacement before it is deleted | Were wrong: they required the deletion of a last copy. The assertions are the same, and new cases require that the file stays. |
+| `unit/controller/test_archive_copies.py`, `simulation/agent.py` | Stubs | As strict |
+| `simulation/virtual_cluster.py` | Readout processes have a cache file | As strict for the old tests. It survives a power loss, which the real file may not. `test_writers_resume_after_their_servers_reboot` fails if the file is lost. |
+| `cluster/store/test_store_members.py` | Waits for the expected processes too | As strict. The final assertion is the same. |
+| `cluster/cells/test_chaos.py`, `cluster/store/test_history_after_recovery.py` | Lost an `xfail` mark | Stricter |
+| `simulation/test_rollback_limits.py` | The reason of an `xfail` mark | As strict |
+| `cluster/test_demo_and_bench.py` | A new expected failure | The old tests are as strict. The mark has no `raises`, so it also hides a crash or a timeout of the benchmark. |
+| `sim/bench/chaos/trial.py` | Reports `loan_count` | As strict |
+| `unit/etcd/samples/new_keys_command_results.json`, `new_keys_loans.json` | New fields | As strict. The sample of 0.3.0, `loans_0.3.0.json`, is unchanged. |
+| `cluster/processes/test_dump_events.py`, `test_failed_servers.py`, `test_records.py`, `test_rollouts.py`, `cluster/store/test_process_recovery.py`, `cluster/test_control_plane_outage.py`, `console/test_alerts.py`, `test_commands.py`, `test_overview.py` | New tests | As strict |
+| `simulation/test_alert_lookup.py`, `test_control_plane_history.py`, `test_lease_succession.py`, `test_long_outages.py`, `test_lost_move_events.py`, `test_outdated_loss_reasons.py`, `test_returning_installation.py`, `test_slow_disks.py`, `test_starved_controller.py` | New tests | As strict |
+| `unit/api/test_reconcilers.py`, `unit/controller/test_archive_overlaps.py`, `test_rollouts.py`, `test_trigger_readiness.py`, `unit/etcd/test_added_fields.py`, `unit/frontend/test_cluster_clock.py`, `unit/log/test_commit.py`, `test_dropped_epochs.py`, `test_writer.py`, `unit/runs/test_notices.py`, `test_spec_change.py`, `unit/sdk/test_slot_follower.py`, `unit/storage/test_samples.py` | New tests, and helpers with the same defaults | As strict |
+
 ## Promises
 
 Commit 71c5452c weakened one promise in `docs/guarantees.md`: an alert got only the ticks that stay in the ring long enough to be read, instead of
