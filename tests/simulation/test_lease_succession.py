@@ -155,7 +155,7 @@ def test_status_without_a_store_shows_that_a_resumed_owner_saves(roles):
             (status,) = (await operator.controller.call(GetSlots(1))).slots
             keys = {condition.key for condition in (await operator.controller.call(GetHealth())).conditions}
             assert not keys & {"slots_not_saving", "servers_slow"}
-            assert status.process == owner
+            assert (status.process, status.pid) == (owner, None)
             assert sum(status.bytes_per_s.values()) > 0
             assert status.unsaved_age_s < 1
 

@@ -136,6 +136,8 @@ def test_lost_data_stays_visible_after_health_recovers_and_unreachable_output_sa
     process = cluster.client.get_process("data-quality-0")
     cluster.inject_fault("network-partition", "site/surface")
     select_page(page, "Processes").get_by_role("searchbox").fill("quality")
+    # The search applies after a delay and moves the rows, which would cancel a click in progress.
+    expect(page.locator("#processes tbody tr")).to_have_count(1)
     click_link(page, process.name)
 
     expect(page.locator("#output")).to_contain_text(f"on server {process.server}, which is unreachable")

@@ -184,10 +184,11 @@ def test_an_exclusion_is_dead_time_unless_dumps_keep_the_slots(cluster):
 
 def test_an_outage_of_the_controllers_is_unknown_time(cluster):
     targets = list_process_targets(cluster.spec, NodeKind.CONTROLLER)
-    cluster.inject_fault("pause", *targets)
     with measure_period(cluster) as blind:
+        cluster.inject_fault("pause", *targets)
+        paused_tick = get_present_tick(cluster)
         time.sleep(10)
-        report = cluster.client.report_uptime(blind.start_tick)
+        report = cluster.client.report_uptime(paused_tick)
         cluster.restore(*targets)
         wait_until(lambda: cluster.client.get_status().active_controller)
     assert (report.supernova_live_s, report.supernova_pending_s, list(report.supernova_dead_s)) == (0, 0, ["unknown"])

@@ -36,6 +36,7 @@ class ServerDescription(ServerInfo):
 
 class SlotInfo(ResponseModel):
     """`saved_tick` is the highest of `saved_ticks`. `server`, `process` and `pid` are null while it is unowned.
+    `pid` is null too while a restarted owner saves under a reserved epoch.
 
     Below a stream's entry in `final_ticks`, no range is pending and no fragment's epoch changes.
     """

@@ -107,7 +107,8 @@ class SlotQueries:
             state=state,
             server=owner.node.server.name if owner else None,
             process=owner.node.name if owner else None,
-            pid=owner.pid if owner else None,
+            # A process that has resumed the lease writes under a later epoch than `record.epoch`.
+            pid=owner.pid if owner and owner.writer == record.owner else None,
             standby_server=standby.node.server.name if standby else None,
             move_count=record.move_count,
             storage_servers=sorted({node.server.name for node in nodes if node}),
