@@ -1,16 +1,30 @@
 """Followers whose slots differ from those of the API server's configuration."""
 
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
+from runctl.api.errors import NotFoundError
 from runctl.api.schemas.base import API_PREFIX, TRY_NEXT_HEADER
 from runctl.api.schemas.replicas import CheckpointRequest
+from runctl.api_server import removed_slots
 from runctl.api_server.routes import following
 from runctl.archive.following import SavedBatch
 from runctl.model.ticks import MAX_TICK
 from tests.unit.api.test_checkpoints import place_replica
+
+
+@pytest.fixture
+def log_end_tick(monkeypatch):
+    """The `saved_tick` of every removed slot's log."""
+
+    async def fetch_layouts(_context, slots, _stream):
+        return dict.fromkeys(slots, SimpleNamespace(saved_tick=100))
+
+    monkeypatch.setattr(removed_slots, "_fetch_layouts", fetch_layouts)
+    return 100
 
 
 def declare_partitions(config):
@@ -48,6 +62,17 @@ def test_follower_whose_slots_were_all_removed_keeps_the_unread_ones(api):
     api.stop_controller()
     request = CheckpointRequest(slots="16", unread={16: [(10, MAX_TICK)]}, state="{}")
     assert place_replica(api, 1).save_checkpoint(request).unread == request.unread
+
+
+def test_checkpoint_at_the_end_of_the_last_removed_slot_is_stored(api, log_end_tick):
+    replica = place_replica(api, 1)
+    replica.save_checkpoint(CheckpointRequest(slots="16", unread={16: [(10, MAX_TICK)]}, state="{}"))
+    request = CheckpointRequest(slots="16", unread={16: [(log_end_tick, MAX_TICK)]}, state='{"count":1}')
+    replica.save_checkpoint(request)
+    with pytest.raises(NotFoundError, match="none of slots 16 exists"):
+        place_replica(api, 2).save_checkpoint(CheckpointRequest(slots="16"))
+    checkpoint = api.client.get_checkpoint("dqm-0")
+    assert (checkpoint.unread, checkpoint.state) == (request.unread, request.state)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live follower drops a removed slot at once")

@@ -59,10 +59,14 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         old, revision = await context.read_record(CHECKPOINTS, replica.process.name, replica.index)
         state = request.state or (old.state if old else EMPTY_STATE)
         is_starting = request.state is None and not request.unread
-        unread = (old.unread if old else {}) | request.unread
-        removed_slots = (
-            set() if request.live else await find_unread_removed_slots(context, unread, Stream(request.stream))
-        )
+        stored_unread = old.unread if old else {}
+        unread = stored_unread | request.unread
+        removed_slots: set[SlotId] = set()
+        if not request.live:
+            # The stored position decides, so that the request that reaches the end of a removed slot is stored, even
+            # if no other selected slot exists. Otherwise each restart would deliver that slot's last records again.
+            positions = request.unread | stored_unread
+            removed_slots = await find_unread_removed_slots(context, positions, Stream(request.stream))
         assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots, removed_slots)
         assignment |= dict.fromkeys(removed_slots, replica.index)
         share = {slot for slot, index in assignment.items() if index == replica.index}
