@@ -3,8 +3,11 @@
 import asyncio
 from collections.abc import Iterable
 
+from runctl.api.targets import parse_slots_argument
 from runctl.api_server.context import ApiContext
 from runctl.archive.source import DataSource
+from runctl.etcd.replica_tables import CHECKPOINTS
+from runctl.etcd.store import compute_prefix_end
 from runctl.model.blocks import LogRange
 from runctl.model.followers import UnreadRanges
 from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
@@ -26,6 +29,21 @@ async def find_unread_removed_slots(context: ApiContext, unread: UnreadRanges, s
     except (TransportError, TimeoutError):
         return set(start_ticks)
     return {slot for slot, layout in layouts.items() if start_ticks[slot] < layout.saved_tick}
+
+
+async def find_orphaned_slots(context: ApiContext, process_name: str, selection: str | None) -> set[SlotId]:
+    """Return the removed slots of `selection` that are in the checkpoints of the process's removed replicas.
+
+    No replica is assigned such a slot, and a removed replica sends no further checkpoint, so another must take it.
+    """
+    selected_slots = None if selection is None else _select_removed_slots(context, parse_slots_argument(selection))
+    replica_count = next((process.replicas for process in context.spec.processes if process.name == process_name), 0)
+    if selected_slots == [] or not replica_count:
+        return set()
+    start_key = CHECKPOINTS.build_key(process_name, replica_count)
+    snapshot = await context.store.get_range(start_key, compute_prefix_end(CHECKPOINTS.build_key(process_name, "")))
+    slots = {slot for _, value, _ in snapshot.entries if value for slot in CHECKPOINTS.decode(value).unread}
+    return slots.intersection(_select_removed_slots(context, slots) if selected_slots is None else selected_slots)
 
 
 async def resolve_removed_streams(context: ApiContext, slots: Iterable[SlotId], stream: Stream) -> dict[SlotId, Stream]:

@@ -12,6 +12,7 @@ from runctl.api.schemas.replicas import CheckpointRequest
 from runctl.api_server import removed_slots
 from runctl.api_server.routes import following
 from runctl.archive.following import SavedBatch
+from runctl.model.followers import assign_slots, redistribute_slots
 from runctl.model.ticks import MAX_TICK
 from tests.unit.api.test_checkpoints import place_replica
 
@@ -73,6 +74,32 @@ def test_checkpoint_at_the_end_of_the_last_removed_slot_is_stored(api, log_end_t
         place_replica(api, 2).save_checkpoint(CheckpointRequest(slots="16"))
     checkpoint = api.client.get_checkpoint("dqm-0")
     assert (checkpoint.unread, checkpoint.state) == (request.unread, request.state)
+
+
+@pytest.mark.parametrize("selection", [None, "0,1,17"])
+def test_removed_slot_of_a_removed_replica_is_read_once_by_the_first_replica(api, log_end_tick, selection):
+    def save_checkpoint(replica, unread):
+        return replica.save_checkpoint(CheckpointRequest(slots=selection, unread=unread, state="{}")).unread
+
+    api.apply_edit(lambda config: config["processes"][0].update(replicas=1))
+    first_replica = place_replica(api, 1)
+    share = save_checkpoint(first_replica, {})
+    removed_position = {17: [(10, MAX_TICK)]}
+    assert save_checkpoint(place_replica(api, 2, index=1), removed_position) == removed_position
+
+    assert save_checkpoint(first_replica, share) == share | removed_position
+    assert api.client.get_checkpoint("dqm-1").unread == {}
+    for _ in range(2):
+        save_checkpoint(first_replica, share | {17: [(log_end_tick, MAX_TICK)]})
+    assert save_checkpoint(first_replica, share) == share
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint keeps no position for a dropped slot")
+def test_slot_that_is_added_again_does_not_start_at_the_position_of_a_lagging_slot():
+    stored = {0: {22: [(100, MAX_TICK)], 23: [(10, MAX_TICK)]}}
+    for slots in ([23], [22, 23]):
+        stored = redistribute_slots(stored, assign_slots(slots, 1), 0, stored[0], initial_tick=900)
+    assert stored[0][22][0][0] >= 100
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live follower drops a removed slot at once")

@@ -18,7 +18,7 @@ from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
-from runctl.api_server.removed_slots import find_unread_removed_slots
+from runctl.api_server.removed_slots import find_orphaned_slots, find_unread_removed_slots
 from runctl.api_server.replica_epochs import read_current_replica
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
@@ -62,11 +62,15 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         stored_unread = old.unread if old else {}
         unread = stored_unread | request.unread
         removed_slots: set[SlotId] = set()
+        orphaned_slots: set[SlotId] = set()
         if not request.live:
             # The stored position decides, so that the request that reaches the end of a removed slot is stored, even
             # if no other selected slot exists. Otherwise each restart would deliver that slot's last records again.
             positions = request.unread | stored_unread
             removed_slots = await find_unread_removed_slots(context, positions, Stream(request.stream))
+            if replica.index == 0:
+                orphaned_slots = await find_orphaned_slots(context, replica.process.name, request.slots)
+                removed_slots |= orphaned_slots
         assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots, removed_slots)
         assignment |= dict.fromkeys(removed_slots, replica.index)
         share = {slot for slot, index in assignment.items() if index == replica.index}
@@ -86,7 +90,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             first_start=first_start,
             suspended=old.suspended if old else None,
         )
-        if old and old.unread.keys() == new.unread.keys() == share:
+        if old and old.unread.keys() == new.unread.keys() == share and not orphaned_slots:
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
         else:
             new, transaction = await _plan_handover(context, replica, assignment, new)

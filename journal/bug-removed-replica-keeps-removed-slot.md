@@ -1,0 +1,22 @@
+# Nobody read a removed slot of a removed replica
+
+**Found by:** an independent model tester of the late fixes.
+
+**Symptom:** One `apply` removed a slot and lowered `replicas`. The slot's replica was behind, and its remaining saved data
+reached no follower, without a gap. When the slot was added again, other slots that were added with it repeated their data.
+
+**Cause:** A checkpoint request looked for removed slots only in the caller's own checkpoint, and a removed replica sends
+no request. Its old position stayed in etcd, and became the start of every added slot.
+
+**Fix:** Replica 0 of a follower of saved data takes the removed slots from the checkpoints of removed replicas, by the
+ordinary handover, and drops them when it has read them.
+
+**Open:** A slot that is added starts at the oldest position of any followed slot. If it was read and dropped before, and
+the follower is still behind on another slot, its records since that position repeat. A fix needs a stored position for
+each dropped slot, which is a change of format, and has not been attempted.
+
+**Test:** `test_removed_slot_of_a_removed_replica_is_read_once_by_the_first_replica` in
+`tests/unit/api/test_follower_shares.py`. The expected failure that follows it shows the open case.
+
+**Cost:** One more etcd read for each checkpoint of replica 0, unless it follows the rings, or names its slots and all of
+them exist.
