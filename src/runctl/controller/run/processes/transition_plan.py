@@ -72,6 +72,9 @@ class TransitionPlan:
                 if is_follower:
                     targets[status.name] = next_state
             if awaited:
+                # A replica that was still in the previous plan's `start` needs a `stop` and then another `start`.
+                # So a later stage that has already been timed gets a new start time when it is reached again.
+                self._stage_times = {other: time for other, time in self._stage_times.items() if other <= key}
                 break
         report = TransitionReport(self.sequence, list(awaited), list(self._failures.values()))
         return Stage(targets, awaited, min(deadlines, default=None), report)
