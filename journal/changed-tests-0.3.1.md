@@ -135,7 +135,7 @@ Files that the table omits only gained tests or stubs, or lost an `xfail` mark.
 | `simulation/loaded_dump.py`, `test_overload.py`, `test_loan_forecasts.py` | Count leases instead of epochs | As strict. Every lease takes exactly four epochs, and the limits are the same. |
 | `unit/storage/test_log_format.py` | The newer version is 4 | As strict |
 
-### The third reviewer's own changes, and those up to 4f428ade
+### The third reviewer's own changes, and those up to b490ba8a
 
 A fourth independent model reviewer read every change after 814e0808 to a test, fixture, oracle or check that existed then, and agrees with the table above
 except where this one differs. It ran no real cluster, so the verdicts on `cluster/` and `console/` come from reading.
@@ -170,6 +170,10 @@ except where this one differs. It ran no real cluster, so the verdicts on `clust
 | `cluster/processes/test_dump_events.py`, `test_failed_servers.py`, `test_records.py`, `test_rollouts.py`, `cluster/store/test_process_recovery.py`, `cluster/test_control_plane_outage.py`, `console/test_alerts.py`, `test_commands.py`, `test_overview.py` | New tests | As strict |
 | `simulation/test_alert_lookup.py`, `test_control_plane_history.py`, `test_lease_succession.py`, `test_long_outages.py`, `test_lost_move_events.py`, `test_outdated_loss_reasons.py`, `test_returning_installation.py`, `test_slow_disks.py`, `test_starved_controller.py` | New tests | As strict |
 | `unit/api/test_reconcilers.py`, `unit/controller/test_archive_overlaps.py`, `test_rollouts.py`, `test_trigger_readiness.py`, `unit/etcd/test_added_fields.py`, `unit/frontend/test_cluster_clock.py`, `unit/log/test_commit.py`, `test_dropped_epochs.py`, `test_writer.py`, `unit/runs/test_notices.py`, `test_spec_change.py`, `unit/sdk/test_slot_follower.py`, `unit/storage/test_samples.py` | New tests, and helpers with the same defaults | As strict |
+| `cluster/processes/test_live_time.py` | The outage is measured from before the pause instead of after it | Was wrong: the outage begins before the injection returns. The tolerance of 2 s is the same, but its origin is earlier by the injection's duration. |
+| `cluster/console/test_faults.py` | Waits for the search before a click | Was wrong: the rows could move during the click. The assertions are the same. |
+| `simulation/test_lease_succession.py` | A resumed owner's status has no `pid` | Stricter |
+| `cluster/processes/test_removed_slots.py`, `unit/api/test_follower_shares.py`, `test_restored_generations.py`, `unit/controller/test_recovered_rollouts.py` | New tests, split helpers and a stub | As strict |
 
 ## Promises
 
