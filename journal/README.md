@@ -259,6 +259,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-failure-reported-as-refusal](bug-failure-reported-as-refusal.md) | Commands that had changed something exited with 1 |
 | [bug-fault-spreads-unproven-version](bug-fault-spreads-unproven-version.md) | A fault during a rollout gave the last working replica an unproven version |
 | [bug-fenced-writer-reaches-the-log](bug-fenced-writer-reaches-the-log.md) | Data of retired epochs was committed inside a pause |
+| [bug-flapping-standby-deposes-controller](bug-flapping-standby-deposes-controller.md) | A standby on a flapping rack deposed healthy controllers |
 | [bug-flipped-bit-discards-new-data](bug-flipped-bit-discards-new-data.md) | One flipped bit in an archiver's metadata made a recovery discard new data |
 | [bug-follow-drops-unknown-slots](bug-follow-drops-unknown-slots.md) | `POST /follow` dropped the slots that its server did not know |
 | [bug-follower-epochs-decrease](bug-follower-epochs-decrease.md) | A follower's epochs could decrease |

@@ -16,3 +16,5 @@ Letting the successor report the extents that storage has listed would remove th
 **Test.** `test_status_without_a_store_shows_that_a_resumed_owner_saves` in `tests/simulation/test_lease_succession.py`.
 
 **Cost.** None measured. After a restart of both writers, the hole stays `pending` for readers until etcd returns, as before.
+
+The promise check then saw two PIDs under one epoch in `GET /slots`, which shows the lease's epoch. `pid` is now null for a process that has resumed the lease.

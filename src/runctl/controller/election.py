@@ -65,17 +65,21 @@ class Election:
         self.heard_term = 0
         is_partly_cut_off = alive_count <= 1
         for heartbeat, last_heartbeat_time in peers:
+            is_active = heartbeat.active_term >= max(1, stored_term)
+            is_confirming = is_active and heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count
+            # An older heartbeat counts too: it may have arrived while the caller waited for the store.
+            if is_confirming:
+                self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
             if now - last_heartbeat_time > timeout_s / 2:
                 continue
             is_partly_cut_off |= alive_count < MIN_VISIBILITY_RATIO * heartbeat.alive_count
             if stored and heartbeat.incarnation == stored.incarnation and now - self._term_time < ACTIVATION_TIMEOUT_S:
                 self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
-            if heartbeat.active_term >= max(1, stored_term):
+            if is_active:
                 # Hearing the successor shows that the two are not in a duel.
                 self._duel_count = 0
-                if heartbeat.alive_count >= MIN_VISIBILITY_RATIO * alive_count:
-                    self.heard_term = heartbeat.active_term
-                    self._confirmed_time = max(self._confirmed_time, last_heartbeat_time)
+            if is_confirming:
+                self.heard_term = heartbeat.active_term
         is_confirmed_by_peer = any(
             heartbeat.heard_term >= max(1, stored_term) and now - last_heartbeat_time < timeout_s / 2
             for heartbeat, last_heartbeat_time in peers

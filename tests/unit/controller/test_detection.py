@@ -70,3 +70,11 @@ def test_timeout_grows_after_consecutive_short_terms():
 def test_controller_that_reaches_more_daemons_is_preferred():
     assert decide_after_timeout(active_term=1, alive_count=10)
     assert not decide_after_timeout(alive_count=400)
+
+
+def test_heartbeat_between_two_decisions_restarts_the_timeout():
+    election = Election()
+    election.decide_campaign(5.0, TERM, [], 100, TIMEOUT_S)
+    peers = [PeerHeartbeat(ControllerHeartbeat("winner", 7, 1, active_term=1, alive_count=100), 10.0)]
+    assert not election.decide_campaign(10.0 + 0.8 * TIMEOUT_S, TERM, peers, 100, TIMEOUT_S)
+    assert election.decide_campaign(10.0 + 1.1 * TIMEOUT_S, TERM, peers, 100, TIMEOUT_S)
