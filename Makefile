@@ -11,6 +11,8 @@ PYTEST := $(VENV)/bin/pytest --dist loadgroup --durations 10
 UNIT_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py
 FAILOVER_TESTS := tests/cluster/test_failover.py
 CELL_TESTS := tests/cluster/cells
+# These run on virtual time, and need one core each.
+SIMULATION_TESTS := tests/simulation
 
 .PHONY: install demo demo-lowest test test-extended test-lab test-all lint
 
@@ -37,7 +39,8 @@ test: install
 	$(PYTEST) --numprocesses $(TEST_WORKERS) $(FAILOVER_TESTS)
 
 test-extended: install
-	$(PYTEST) --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(UNIT_TESTS) $(FAILOVER_TESTS) $(CELL_TESTS) tests/lab)
+	$(PYTEST) --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(UNIT_TESTS) $(FAILOVER_TESTS) $(CELL_TESTS) $(SIMULATION_TESTS) tests/lab)
+	$(PYTEST) --numprocesses $(CORE_COUNT) --ignore=tests/simulation/test_failover.py $(SIMULATION_TESTS)
 	$(PYTEST) --numprocesses $(CELL_WORKERS) $(CELL_TESTS)
 
 # Each of these tests needs the whole of a large machine.
