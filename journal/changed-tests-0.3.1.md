@@ -192,3 +192,5 @@ These statements in other pages are weaker than in 0.3.0:
 | `security.md` | `token revoke admin` had no exception. | In the phase `prepare`, the first one spares the new token. |
 | `store.md` | No such conditions | Commands and lists need a run controller's answer after an API server starts or loses etcd. A first boot can need another server. A recovery's losses wait for every archiver. |
 | `run-control.md`, `configuration.md` | Accepted | `run next` during a deferred pause, and several kinds of `apply`, are refused. |
+
+After that review, `cells/test_failures.py` was given `send_checked_alert`, and the noise benchmark's mark `raises=AssertionError`, as the reviewer proposed.

@@ -54,7 +54,11 @@ def test_failover_benchmark_measures_the_orphaned_slots(tmp_path, name, options,
     assert result["conditions"]["dump_duration_s"] == 3
 
 
-@pytest.mark.xfail(strict=False, reason="on `small`, standbys save over 5% of the data again in most noise trials")
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="on `small`, standbys save over 5% of the data again in most noise trials",
+)
 def test_noise_benchmark_saves_little_data_twice(tmp_path):
     options = ["--profile", "small", "--duration", "45s", "--seed", 90417, "--directory", tmp_path]
     [trial] = run_cli_json(None, "bench", "noise", *options, timeout_s=300)["trials"]

@@ -13,7 +13,7 @@ from tests.support.cli import run_cli_json
 from tests.support.controllers import colocate_active_controllers, format_targets, wait_for_active_controllers
 from tests.support.progress import start_capturing, wait_for_capture
 from tests.support.promises import RESUME_BOUND_S, check_promises, count_moves, list_moved_slots, list_owned_slots
-from tests.support.run_checks import wait_for_dump, wait_for_dump_number, wait_for_run
+from tests.support.run_checks import send_checked_alert, wait_for_dump, wait_for_dump_number, wait_for_run
 from tests.support.storage_cluster import get_condition_keys
 from tests.support.waiting import wait_until
 
@@ -32,7 +32,7 @@ def check_row_loss_in_dump(cluster):
     assert {cluster.spec.cells_by_slot[slot] for slot in orphans} == {0, 1}
     assert all(node.server.name in servers for node in controllers)
 
-    alert = cluster.client.send_alert()
+    alert = send_checked_alert(cluster.client)
     fault_time = cluster.inject_fault("power-loss", target)
     wait_for_capture(cluster)
     wait_for_active_controllers(cluster, controllers)
