@@ -91,7 +91,13 @@ def test_recovery_starts_the_good_version_of_an_unfinished_rollout(start_cluster
     expected_starts = {"good 0", "good 1"} if is_halted else {"new 0", "good 1"}
     wait_until(lambda: expected_starts <= set(starts_path.read_text().splitlines()))
     assert set(starts_path.read_text().splitlines()) - {"good 0"} == expected_starts - {"good 0"}
-    conditions = {condition.key for condition in cluster.client.get_status().conditions}
+
+    def fetch_controller_status():
+        """A status that no controller has answered lacks the conditions of rollouts."""
+        status = cluster.client.get_status()
+        return all(condition.key != "controller_unavailable" for condition in status.conditions) and status
+
+    conditions = {condition.key for condition in wait_until(fetch_controller_status).conditions}
     assert ("rollout_halted/rolled" in conditions) == is_halted
 
 
