@@ -8,8 +8,10 @@ text.
 **Cause:** An alarm grows only with its severity, slots or subjects, and the subjects were the replicas' names.
 
 **Fix:** The remedy that the process gives is a subject too. The cause is not: one with a changing figure could then be
-neither acknowledged nor shelved. Each of the listener's problems has its own remedy.
+neither acknowledged nor shelved. Each of the listener's problems has its own remedy. A tester of that fix found
+that only the first replica's remedy counted. The alarm now has each distinct remedy, with its replicas and its cause.
 
 **Test:** `tests/unit/controller/test_process_alarms.py`.
 
-**Cost:** Such an alarm that is raised during the upgrade is announced once more.
+**Cost:** Such an alarm that is raised during the upgrade is announced once more. The API's `subjects` lists the
+remedies after the replicas' names.

@@ -14,11 +14,18 @@ from runctl.model.replica_alarms import ReplicaAlarm
 from tests.support.api_server import CONFIG_TEXT
 
 
-def build_condition(cause, remedy):
+def build_condition(*problems):
+    """`problems` has each replica's cause and remedy."""
     store = MagicMock()
     view = store.mirror.get_view()
-    view.values = {REPLICA_ALARMS.build_key("dqm", 0): ReplicaAlarm(epoch=1, cause=cause, remedy=remedy)}
-    view.get.return_value = ReplicaRecord(process=load_config(CONFIG_TEXT).processes[0], index=0, server="s1", epoch=1)
+    view.values = {
+        REPLICA_ALARMS.build_key("dqm", index): ReplicaAlarm(epoch=1, cause=cause, remedy=remedy)
+        for index, (cause, remedy) in enumerate(problems)
+    }
+    process = load_config(CONFIG_TEXT).processes[0]
+    view.get.side_effect = {
+        f"dqm-{index}": ReplicaRecord(process=process, index=index, server="s1", epoch=1) for index in range(2)
+    }.get
     [condition] = FollowerMonitor(store, *(MagicMock() for _ in range(4)))._list_replica_alarms()
     return condition
 
@@ -28,6 +35,15 @@ def build_condition(cause, remedy):
     [("2 topics are skipped", "name the topics", "acknowledged"), ("the feed is silent", "check the link", "active")],
 )
 def test_alarm_with_another_remedy_is_announced_again(cause, remedy, expected_state):
-    alarm = Alarm(condition=build_condition("1 topic is skipped", "name the topics"), raised_time=0)
-    alarm = advance_alarm(replace(alarm, acknowledged_by="admin"), build_condition(cause, remedy), 1, False)
+    alarm = Alarm(condition=build_condition(("1 topic is skipped", "name the topics")), raised_time=0)
+    alarm = advance_alarm(replace(alarm, acknowledged_by="admin"), build_condition((cause, remedy)), 1, False)
     assert alarm.get_state(1) == expected_state
+
+
+def test_new_problem_of_a_second_replica_is_announced_with_its_cause():
+    skipped_topic = ("1 topic is skipped", "name the topics")
+    alarm = Alarm(condition=build_condition(skipped_topic, skipped_topic), raised_time=0)
+    condition = build_condition(skipped_topic, ("the feed is silent", "check the link"))
+    assert advance_alarm(replace(alarm, acknowledged_by="admin"), condition, 1, False).get_state(1) == "active"
+    assert condition.cause == "process dqm-0: 1 topic is skipped; process dqm-1: the feed is silent"
+    assert condition.remedy == "name the topics; check the link"

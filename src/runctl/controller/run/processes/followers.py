@@ -247,14 +247,22 @@ class FollowerMonitor:
             if alarm.cause and replica and replica.epoch == alarm.epoch:
                 alarms_by_process[replica.process.name].append((replica.name, alarm))
         for process, alarms in alarms_by_process.items():
-            names, first = [name for name, _ in alarms], alarms[0][1]
+            names = [name for name, _ in alarms]
+            names_by_remedy, causes_by_remedy = defaultdict(list), dict[str, str]()
+            for name, alarm in alarms:
+                names_by_remedy[alarm.remedy].append(name)
+                causes_by_remedy.setdefault(alarm.remedy, alarm.cause)
+            remedies = [remedy for remedy in names_by_remedy if remedy]
             yield Condition(
                 key=f"process_alarm/{process}",
                 health=Health.HEALTHY,
-                cause=f"process {format_names(names)}: {first.cause}",
-                remedy=first.remedy or f"read its output with `runctl logs {names[0]}`",
+                cause="; ".join(
+                    f"process {format_names(names_by_remedy[remedy])}: {cause}"
+                    for remedy, cause in causes_by_remedy.items()
+                ),
+                remedy="; ".join(remedies) or f"read its output with `runctl logs {names[0]}`",
                 # Another remedy means another problem, so the alarm grows. A cause may only have a changing figure.
-                subjects=(*names, first.remedy) if first.remedy else tuple(names),
+                subjects=(*names, *remedies),
             )
 
     async def _delete_undeclared_records(self) -> None:
