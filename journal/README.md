@@ -358,6 +358,8 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-released-drill-blocks-dump-export](bug-released-drill-blocks-dump-export.md) | Releasing a drill made a later dump unexportable |
 | [bug-released-dump-forgets-losses](bug-released-dump-forgets-losses.md) | A released incomplete dump became complete in a recovery |
 | [bug-released-slot-exceeds-capacity](bug-released-slot-exceeds-capacity.md) | A server saved one slot more than its capacity when a lease ended |
+| [bug-removed-replica-keeps-removed-slot](bug-removed-replica-keeps-removed-slot.md) | Nobody read a removed slot of a removed replica |
+| [bug-removed-selection-repeats-records](bug-removed-selection-repeats-records.md) | A follower whose slots had all been removed repeated their last records |
 | [bug-removed-server-keeps-processes](bug-removed-server-keeps-processes.md) | A server that was removed while unreachable kept its processes |
 | [bug-removed-slot-follower](bug-removed-slot-follower.md) | Following a slot that the configuration has removed |
 | [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
@@ -414,6 +416,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-saved-follower-stays-behind](bug-saved-follower-stays-behind.md) | A follower of saved data stayed behind on slots that were switched off |
 | [bug-saved-follower-stays-in-future](bug-saved-follower-stays-in-future.md) | Open: a follower of saved data keeps a position from a wrong clock |
 | [bug-schedule-retries-starve-api-server](bug-schedule-retries-starve-api-server.md) | Retries to hundreds of silent agents starved an API server |
+| [bug-second-rollover-times-out-process](bug-second-rollover-times-out-process.md) | A second `run next` during a rollover timed out a process |
 | [bug-share-of-declared-version](bug-share-of-declared-version.md) | `GET /replica/share` gave a replica the slots of the declared version |
 | [bug-shared-client-loses-alert](bug-shared-client-loses-alert.md) | A client with over 100 waiting reads could not send an alert |
 | [bug-short-stalls-add-up-to-eviction](bug-short-stalls-add-up-to-eviction.md) | Short stalls added up to an eviction |
