@@ -89,7 +89,14 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     cluster.inject_fault("power-loss", "site/surface")
     cluster.inject_fault("rollback-disk", *etcd_targets)
     wait_for_new_epochs(cluster, epochs)
-    assert repeat_until_accepted(lambda: client.get_run(2)).pending_ticks
+
+    def is_second_run_pending():
+        """Until a fence finds the trim, the writers' reports can still show that they have saved the run."""
+        run = repeat_until_accepted(lambda: client.get_run(2))
+        assert (run.stop_tick, run.lost_ticks) == (stop_tick, 0)
+        return run.pending_ticks
+
+    wait_until(is_second_run_pending, 10)
 
     def is_verification_refused():
         with pytest.raises(UnavailableError) as error:
