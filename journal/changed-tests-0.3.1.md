@@ -194,3 +194,26 @@ These statements in other pages are weaker than in 0.3.0:
 | `run-control.md`, `configuration.md` | Accepted | `run next` during a deferred pause, and several kinds of `apply`, are refused. |
 
 After that review, `cells/test_failures.py` was given `send_checked_alert`, and the noise benchmark's mark `raises=AssertionError`, as the reviewer proposed.
+
+## Changes after 03285890, up to 1d0895e2
+
+Another independent model reviewer read these changes and ran no test.
+
+| File | Change | Verdict |
+|---|---|---|
+| `cluster/store/test_archive_recovery.py` | Waits up to 10 s for run 2's pending ticks after a rollback, instead of requiring them in the first answer | Was wrong, for the reason below. Stricter for `stop_tick` and `lost_ticks`, which every answer must have right. **Weaker before the first fence:** it accepts `pending_ticks=0` for any cause. `unit/runs/test_accounting.py` covers the accounting of that interval. Only a stall of about 10 s can fail it spuriously, because the ticks stay pending until the archivers return. |
+| `cluster/store/test_process_recovery.py` | Reads the conditions from a status without `controller_unavailable` | Was wrong. The assertion is the same, and stricter for `is_halted=False`. `store_unavailable` replaces that key when etcd is unavailable too, so such a status still passes the filter. `OUTAGE_KEYS` has both keys. |
+| `unit/controller/test_process_alarms.py` | A helper for several replicas, and a new test | Stricter. The old cases have the same inputs and assertion. The code before d7fd1e50 would fail all three new assertions. |
+
+The failed assertion's `pending_ticks=0` agrees with the source and the log, but the log has no reports, so the cause is inferred:
+
+1. A writer keeps a run's extents until an assignment brings the new final tick, up to 5 s after its commit. An idle owner goes on reporting them.
+   Run 2 settled 2.9 s before the rollback, and the cell's term ended 4.4 s after it settled.
+2. The next term accepts reports during its recovery, so it counts run 2 as saved. That is true: the run was saved and archived.
+3. The first fence commits the forgotten trim. The ticks are then unexamined, and so `pending`. The new epochs can be visible before that commit.
+
+The API reads `REBUILD` and `ARCHIVE_REBUILD` first and the trims after the progress, and both keys are written with the restored run, so no order of these reads gives 0.
+Ticks of unknown state give null. `docs/store.md` says that forgotten trimmed ticks are `pending`, and omits the interval before the fence.
+
+One other path gives 0, and was not reproduced. If neither the API server nor a cell's controller knows the detector time, `fetch_present_tick` returns the highest saved tick.
+After a rollback, that can precede a stopped run, whose ticks then count as future ones, neither pending nor lost. It cannot explain this failure, because the front-ends and the underground API servers stayed up.
