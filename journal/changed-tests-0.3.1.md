@@ -201,7 +201,7 @@ Another independent model reviewer read these changes and ran no test.
 
 | File | Change | Verdict |
 |---|---|---|
-| `cluster/store/test_archive_recovery.py` | Waits up to 10 s for run 2's pending ticks after a rollback, instead of requiring them in the first answer | Was wrong, for the reason below. Stricter for `stop_tick` and `lost_ticks`, which every answer must have right. **Weaker before the first fence:** it accepts `pending_ticks=0` for any cause. `unit/runs/test_accounting.py` covers the accounting of that interval. Only a stall of about 10 s can fail it spuriously, because the ticks stay pending until the archivers return. |
+| `cluster/store/test_archive_recovery.py` | Waits up to 10 s for run 2's pending ticks after a rollback, instead of requiring them in the first answer | Was wrong, for the reason below. Stricter for `stop_tick` and `lost_ticks`, which every answer must have right. **Weaker before the first fence:** it accepts `pending_ticks=0` for any cause. `test_settled_dump_is_pending_while_its_logs_are_rebuilt` in `unit/api/test_run_commands.py` covers that interval, for a dump and with a stub controller. Only a stall of about 10 s can fail it spuriously, because the ticks stay pending until the archivers return. |
 | `cluster/store/test_process_recovery.py` | Reads the conditions from a status without `controller_unavailable` | Was wrong. The assertion is the same, and stricter for `is_halted=False`. `store_unavailable` replaces that key when etcd is unavailable too, so such a status still passes the filter. `OUTAGE_KEYS` has both keys. |
 | `unit/controller/test_process_alarms.py` | A helper for several replicas, and a new test | Stricter. The old cases have the same inputs and assertion. The code before d7fd1e50 would fail all three new assertions. |
 
