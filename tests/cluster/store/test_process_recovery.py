@@ -7,6 +7,7 @@ import pytest
 
 from runctl.agent.cache import FILE_NAME
 from runctl.api.errors import ApiError
+from runctl.model.alarms import OUTAGE_KEYS
 from runctl.model.identifiers import NodeKind
 from runctl.sdk.follower_state import decode_state
 from runctl.sim.faults import list_process_targets
@@ -95,7 +96,7 @@ def test_recovery_starts_the_good_version_of_an_unfinished_rollout(start_cluster
     def fetch_controller_status():
         """A status that no controller has answered lacks the conditions of rollouts."""
         status = cluster.client.get_status()
-        return all(condition.key != "controller_unavailable" for condition in status.conditions) and status
+        return all(condition.key not in OUTAGE_KEYS for condition in status.conditions) and status
 
     conditions = {condition.key for condition in wait_until(fetch_controller_status).conditions}
     assert ("rollout_halted/rolled" in conditions) == is_halted
