@@ -6,17 +6,19 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from runctl.controller.cell.slots.logs import LogReconciler
 from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC
 from runctl.etcd.store import Transaction
+from runctl.model.extents import Extent
 from runctl.model.gaps import GapReason
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import floor_to_grid
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator, update_directives
-from tests.simulation.test_fencing_rules import cut_nodes, cut_power, cut_writers, is_listed
+from tests.simulation.test_fencing_rules import cut_nodes, cut_power, cut_writers, is_listed, wait_until
 from tests.simulation.test_storage_repair import (
     check_copies,
     get_storage_conditions,
@@ -158,6 +160,26 @@ def test_a_failed_copy_is_repeated_with_another_target(unreachable_index):
             cluster.start_node(nodes[0])
             update_directives(cluster, lost_nodes=(nodes[1],))
             await check_ticks_are_committed(cluster, lease, saved_tick)
+
+    run_script(play_script)
+
+
+def test_a_copy_that_fails_after_it_became_unnecessary_raises_no_alarm():
+    async def play_script(cluster, operator):
+        with patch.object(LogReconciler, "_check_slot", autospec=True, side_effect=LogReconciler._check_slot) as check:
+            await operator.start_run()
+            await wait_until(lambda: check.called)
+        reconciler = check.call_args.args[0]
+        await asyncio.sleep(2)
+
+        # The slot needs no decision when this copy fails, as if its writer had reported the extent in the meantime.
+        reconciler._copying_slots.add(1)
+        await reconciler._copy_extents(1, [(Stream.REDUCED, Extent(0, GRID_TICKS, 1, ()))])
+
+        assert 1 in reconciler._copy_failure_times
+        for _ in range(10):
+            await asyncio.sleep(0.5)
+            assert "storage_copy_failed" not in await get_storage_conditions(operator)
 
     run_script(play_script)
 

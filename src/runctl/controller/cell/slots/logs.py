@@ -3,7 +3,7 @@
 A slot whose logs only grow needs no decision, because readers use the writers' reports. It gets one when:
 
 - someone awaits ranges that are now saved, such as the end of a run or of an archive file;
-- extents have been trimmed, a lease has been retired, or a fence is in progress;
+- extents have been trimmed, a lease has been retired, a fence is in progress, or a copy has failed;
 - requested ticks are lost, by a writer's report or because they have left the ring;
 - a reader or the archive waits at a hole that no writer can fill, such as the one between two runs;
 - MAX_COMMIT_INTERVAL_S has passed.
@@ -173,6 +173,7 @@ class LogReconciler:
     def _check_slot(self, slot: SlotId) -> None:
         table = self._table
         if slot not in table.records:
+            self._forget_copy_failures(slot)
             return
         if table.is_busy(slot) or slot in table.reserved_slots:
             self._blocked_slots.add(slot)
@@ -188,7 +189,8 @@ class LogReconciler:
     def _compute_decision_delay(self, record: SlotRecord) -> float:
         """Return the time until the slot needs a decision, if no event comes first. This is cheaper than deciding."""
         has_retired_lease = any(lease.role is WriterRole.RETIRED for lease in record.leases)
-        if has_retired_lease or self._fences.is_requested(record.slot) or self._is_commit_due(record):
+        is_fencing_or_copying = self._fences.is_requested(record.slot) or record.slot in self._copy_failure_times
+        if has_retired_lease or is_fencing_or_copying or self._is_commit_due(record):
             return 0.0
         return min((self._compute_gap_delay(record.slot, stream) for stream in record.logs), default=math.inf)
 
@@ -300,6 +302,8 @@ class LogReconciler:
             logger.warning("cannot copy the uncommitted data of slot=%d: %s", slot, error)
             self._copy_failure_times.setdefault(slot, self._membership.clock.time)
             self._fences.discard_answers(slot)
+            # A later answer may have made the copy unnecessary, and only a decision shows that.
+            self._queue_later_check(slot)
         finally:
             self._copying_slots.remove(slot)
 
