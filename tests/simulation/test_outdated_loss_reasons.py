@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from runctl.etcd.keys import LOSSES
 from runctl.frontend.witnesses import FrontendWitnesses
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
 from runctl.readout import daemon
@@ -23,6 +23,7 @@ from tests.simulation.faults import (
 )
 from tests.simulation.health_checks import restart_active_controllers, run_health_script
 from tests.simulation.scenario import run_script, wait_until
+from tests.simulation.test_fencing_rules import cut_nodes
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump
 from tests.simulation.virtual_cluster import FRONTEND
 
@@ -79,6 +80,23 @@ def test_reason_of_a_frontend_gap_in_a_lookback_outlives_the_writers_and_the_con
         restart_active_controllers(cluster)
         await wait_until(lambda: read_last_dump(cluster).is_settled, 30)
         assert [gap.reason for gap in await list_dump_gaps(cluster, operator, dump, [Stream.RAW])] == ["frontend_down"]
+
+    run_health_script(play_script)
+
+
+def test_reason_of_a_frontend_gap_whose_fence_is_blocked_outlives_the_writers_and_the_controller():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        with cut_nodes(cluster, cluster.list_names(NodeKind.CONTROLLER), cluster.list_names(NodeKind.STORAGE)):
+            for _ in hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, slots=[SLOT]):
+                await asyncio.sleep(1)
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+            assert not cluster.read_table(LOSSES)
+            restart_nodes(cluster, list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY))
+            restart_active_controllers(cluster)
+        await wait_until(lambda: cluster.read_table(LOSSES), 30)
+        assert {gap.reason for gap in cluster.read_table(LOSSES).values()} == {"frontend_down"}
 
     run_health_script(play_script)
 

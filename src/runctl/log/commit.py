@@ -87,6 +87,8 @@ class SlotDecision:
     trimmed_ticks: dict[Stream, Tick] = field(default_factory=dict)
     # False if the change only records reported extents, which can wait.
     is_urgent: bool = False
+    # The record gains a loss's reason, which can wait only for the answers of a fence that is about to close its hole.
+    has_new_reasons: bool = False
     # MAX_CHANGE_COUNT has left changes for another decision, which must follow this one's commit.
     is_partial: bool = False
     # For each such log, the first tick of the extents that were left out.
@@ -311,8 +313,10 @@ def _close_holes(
         # A writer that has just restarted may not have its agent's alerts yet, so no range is forgotten at once.
         retained_tick = min(facts.requestable_tick, state.final_tick)
         skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > retained_tick for _, end in skipped)) :]
-    frontend_gaps = _list_frontend_gaps(state, facts, subtract_ranges(holes, closable), final_tick)
-    decision.is_urgent |= bool(subtract_ranges(frontend_gaps, state.frontend_gaps))
+    frontend_gaps = _list_frontend_gaps(state, facts, subtract_ranges(holes, closed), final_tick)
+    if new_gaps := subtract_ranges(frontend_gaps, state.frontend_gaps):
+        decision.has_new_reasons = True
+        decision.is_urgent |= bool(subtract_ranges(new_gaps, closable))
     final_epoch = _finalize_epochs(decision, stream, facts, final_tick)
     record.logs[stream] = LogState(final_tick, final_epoch, tuple(skipped), tuple(frontend_gaps))
     return fence_tick
@@ -321,10 +325,11 @@ def _close_holes(
 def _list_frontend_gaps(
     state: LogState, facts: LogFacts, open_holes: list[TickRange], final_tick: Tick
 ) -> list[TickRange]:
-    """Return the new value of `state.frontend_gaps`. `open_holes` are the holes that cannot be fenced yet.
+    """Return the new value of `state.frontend_gaps`. `open_holes` are the holes that are not fenced yet.
 
     A gap in a dump's look-back waits for seconds, because a fence would also refuse the ticks before the dump, which
-    another alert may request. Its writers and the controller can all restart in that time.
+    another alert may request. Any gap waits while its fence needs a storage node that is down. Its writers and the
+    controller can all restart in that time.
     """
     reported = list_gap_ranges(gap for gap in facts.reported_losses if gap.reason is GapReason.FRONTEND_DOWN)
     ranges = merge_ranges([*state.frontend_gaps, *intersect_ranges(reported, open_holes)])

@@ -241,7 +241,7 @@ class LogReconciler:
         self._start_fence_or_copies(decision)
         # The fence's answers will need a commit in a few milliseconds, which includes the reported extents too.
         expects_answer = self._fences.is_awaiting_answer(slot, self._membership.timing.progress_interval_s)
-        if not decision.is_urgent and (expects_answer or not self._is_commit_due(record)):
+        if not decision.is_urgent and (expects_answer or not (decision.has_new_reasons or self._is_commit_due(record))):
             return
         table.due_slots.discard(slot)
         if decision.record != record or decision.extents or decision.losses or decision.trimmed_ticks:
