@@ -11,12 +11,13 @@ no request. Its old position stayed in etcd, and became the start of every added
 **Fix:** Replica 0 of a follower of saved data takes the removed slots from the checkpoints of removed replicas, by the
 ordinary handover, and drops them when it has read them.
 
-**Open:** A slot that is added starts at the oldest position of any followed slot. If it was read and dropped before, and
-the follower is still behind on another slot, its records since that position repeat. A fix needs a stored position for
-each dropped slot, which is a change of format, and has not been attempted.
+**A slot that is added again** starts at the oldest position of any followed slot. If it had been read and dropped, and the
+follower was still behind on another slot, its records since that position repeated. A checkpoint now keeps the last
+position of each slot that it drops, in `dropped_ticks`, and an added slot starts no earlier than any replica's entry. That
+also covers a slot that leaves a process's selection and returns. Slots that 0.3.0 dropped have no entry.
 
 **Test:** `test_removed_slot_of_a_removed_replica_is_read_once_by_the_first_replica` in
-`tests/unit/api/test_follower_shares.py`. The expected failure that follows it shows the open case.
+`tests/unit/api/test_follower_shares.py`. The two tests that follow it cover a slot that is added again.
 
 **Cost:** One more etcd read for each checkpoint of replica 0, unless it follows the rings, or names its slots and all of
-them exist.
+them exist. One optional field in a checkpoint, with one tick for each dropped slot.

@@ -64,6 +64,8 @@ class Checkpoint(Struct, frozen=True):
     suspended: SuspendedSlots | None = None
     # None in a checkpoint of release 0.3.0 or earlier.
     first_start: FirstStart | None = None
+    # The last position of each slot that the process stopped following while this replica had it.
+    dropped_ticks: dict[SlotId, Tick] = {}
 
 
 class FollowerStatus(Struct, frozen=True):
@@ -154,18 +156,33 @@ def find_slots_of_other_versions(checkpoints: Mapping[int, Checkpoint], version_
     }
 
 
+def collect_dropped_ticks(reported: Checkpoint, followed_slots: Container[SlotId]) -> dict[SlotId, Tick]:
+    """Return the new `dropped_ticks` of a replica whose process now follows `followed_slots`."""
+    ticks = {slot: tick for slot, tick in reported.dropped_ticks.items() if slot not in reported.unread}
+    return ticks | {
+        slot: ranges[-1][0] for slot, ranges in reported.unread.items() if ranges and slot not in followed_slots
+    }
+
+
 def redistribute_slots(
     stored: Mapping[int, UnreadRanges],
     assignment: Mapping[SlotId, int],
     index: int,
     reported: UnreadRanges,
     initial_tick: Tick,
+    dropped_ticks: Sequence[Mapping[SlotId, Tick]] = (),
 ) -> dict[int, UnreadRanges]:
-    """Return the positions of all replicas after replica `index` has reported its own and has taken its share."""
+    """Return the positions of all replicas after replica `index` has reported its own and has taken its share.
+
+    A slot that is added again starts no earlier than its entries in `dropped_ticks`, which are those of all replicas.
+    """
     # A slot that no checkpoint has may have been added while the process was down, and so have data since then.
     stored_ticks = (unread[slot][-1][0] for unread in stored.values() for slot in assignment if unread.get(slot))
     start_tick = min([initial_tick, *stored_ticks])
     known = {slot: [(start_tick, MAX_TICK)] for slot in assignment}
+    for ticks in dropped_ticks:
+        for slot in ticks.keys() & known.keys():
+            known[slot] = [(max(known[slot][0][0], ticks[slot]), MAX_TICK)]
     held_slots = {slot for unread in stored.values() for slot in unread}
     for unread in (*stored.values(), stored.get(index, {}), reported):
         known.update(unread)

@@ -12,7 +12,6 @@ from runctl.api.schemas.replicas import CheckpointRequest
 from runctl.api_server import removed_slots
 from runctl.api_server.routes import following
 from runctl.archive.following import SavedBatch
-from runctl.model.followers import assign_slots, redistribute_slots
 from runctl.model.ticks import MAX_TICK
 from tests.unit.api.test_checkpoints import place_replica
 
@@ -94,12 +93,32 @@ def test_removed_slot_of_a_removed_replica_is_read_once_by_the_first_replica(api
     assert save_checkpoint(first_replica, share) == share
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a checkpoint keeps no position for a dropped slot")
-def test_slot_that_is_added_again_does_not_start_at_the_position_of_a_lagging_slot():
-    stored = {0: {22: [(100, MAX_TICK)], 23: [(10, MAX_TICK)]}}
-    for slots in ([23], [22, 23]):
-        stored = redistribute_slots(stored, assign_slots(slots, 1), 0, stored[0], initial_tick=900)
-    assert stored[0][22][0][0] >= 100
+@pytest.mark.parametrize("is_live", [False, True])
+@pytest.mark.parametrize(("dropped_tick", "expected_tick"), [(100, 100), (5, 10)])
+def test_slot_that_is_added_again_starts_neither_before_its_last_position_nor_before_a_lagging_slot(
+    api, is_live, dropped_tick, expected_tick
+):
+    def save_checkpoint(slots, unread):
+        return replica.save_checkpoint(CheckpointRequest(slots=slots, live=is_live, unread=unread, state="{}")).unread
+
+    api.apply_edit(lambda config: config["processes"][0].update(replicas=1))
+    replica, lagging = place_replica(api, 1), {1: [(10, MAX_TICK)]}
+    save_checkpoint("0,1", lagging | {0: [(dropped_tick, MAX_TICK)]})
+    for _ in range(2):
+        assert save_checkpoint("1", lagging) == lagging
+    assert save_checkpoint("0-2", lagging) == lagging | {0: [(expected_tick, MAX_TICK)], 2: [(10, MAX_TICK)]}
+
+
+def test_slot_that_another_replica_has_dropped_is_added_again_at_its_last_position(api):
+    def save_checkpoint(replica, slots, unread):
+        return replica.save_checkpoint(CheckpointRequest(slots=slots, unread=unread, state="{}")).unread
+
+    api.apply_edit(lambda config: config["processes"][0].update(replicas=2))
+    first_replica, second_replica = place_replica(api, 1), place_replica(api, 2, index=1)
+    lagging, dropped = {0: [(10, MAX_TICK)]}, {2: [(100, MAX_TICK)]}
+    save_checkpoint(first_replica, "0,1", lagging)
+    assert save_checkpoint(second_replica, "0,1", dropped).keys() == {1}
+    assert save_checkpoint(first_replica, "0-2", lagging) == lagging | dropped
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live follower drops a removed slot at once")

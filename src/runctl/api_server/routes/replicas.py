@@ -31,6 +31,7 @@ from runctl.model.followers import (
     SuspendedSlots,
     UnreadRanges,
     assign_slots,
+    collect_dropped_ticks,
     collect_good_positions,
     correct_first_positions,
     find_slots_of_other_versions,
@@ -89,6 +90,7 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             heartbeat_tick=MIN_TICK if is_starting else context.clock.get_present_tick() or MIN_TICK,
             first_start=first_start,
             suspended=old.suspended if old else None,
+            dropped_ticks=old.dropped_ticks if old else {},
         )
         if old and old.unread.keys() == new.unread.keys() == share and not orphaned_slots:
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
@@ -216,7 +218,10 @@ async def _plan_handover(
     rollout, _ = await context.read_record(ROLLOUTS, name)
     good_digest = compute_version_digest(rollout.good_version) if rollout and rollout.good_version else ""
     good_positions = collect_good_positions(old.get(replica.index), good_digest)
-    positions = redistribute_slots(stored, assignment, replica.index, good_positions | reported.unread, initial_tick)
+    dropped_ticks = [checkpoint.dropped_ticks for checkpoint in old.values()]
+    positions = redistribute_slots(
+        stored, assignment, replica.index, good_positions | reported.unread, initial_tick, dropped_ticks
+    )
     suspended = {slot: ranges for slot, ranges in good_positions.items() if slot not in assignment}
     is_on_trial = good_digest not in ("", reported.version_digest)
     new = {
@@ -234,6 +239,7 @@ async def _plan_handover(
         slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs),
         first_start=first_start,
         suspended=SuspendedSlots(good_digest, suspended) if suspended and is_on_trial else None,
+        dropped_ticks=collect_dropped_ticks(reported, assignment),
     )
     puts: dict[str, bytes] = {}
     # A checkpoint that does not fit keeps its slots until a later handover. Removed replicas store none, so go first.
