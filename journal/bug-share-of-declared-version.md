@@ -7,10 +7,10 @@ slots. A follower uses them when it starts without its checkpoint, and after a s
 
 **Cause:** The route must work without etcd, so it read no `ReplicaRecord`.
 
-**Fix:** It uses the record that the authentication of this or an earlier request has read. An API server that has not
-seen the replica's epoch since before etcd failed still has only the declared version, until the first checkpoint
-corrects the share.
+**Fix:** The replica's token names the `partition` of its version. A first fix used the record that an earlier
+authentication had read, which left an API server that had not seen the epoch before etcd failed with the declared version.
+Only a program that an agent of 0.3.0 started still gets the declared version's share, until its first checkpoint.
 
 **Test:** `tests/unit/api/test_follower_shares.py`.
 
-**Cost:** An API server keeps one record for each replica that has called it.
+**Cost:** One optional field in a replica's token, which API servers of 0.3.0 ignore.

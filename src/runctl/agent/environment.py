@@ -10,7 +10,7 @@ from runctl.agent.launcher import CLIENT_CONFIG_FILE, CONTROL_FD, DUMP_FD, Agent
 from runctl.model.processes import ReplicaRecord, format_port_variable
 from runctl.model.spec import ClusterSpec
 from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, read_keys
-from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
+from runctl.node.replica_tokens import build_replica_claims, sign_replica_token
 
 
 def build_environment(
@@ -40,7 +40,7 @@ def build_client_config(settings: AgentSettings, spec: ClusterSpec, replica: Rep
     key = read_keys(settings.credentials_directory / CLUSTER_KEY_FILE)[0]
     config = {
         "endpoints": spec.list_api_endpoints(),
-        "token": sign_replica_token(key, ReplicaClaims(replica.name, replica.epoch, replica.process.api_role)),
+        "token": sign_replica_token(key, build_replica_claims(replica)),
         "ca_certificate": (settings.credentials_directory / CA_BUNDLE_FILE).read_text(),
     }
     return msgspec.json.encode(config)

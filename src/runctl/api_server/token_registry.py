@@ -31,7 +31,6 @@ from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.etcd.store import StoreUnavailableError, Transaction
 from runctl.model.formats import decode_versioned
 from runctl.model.names import REPLICA_PRINCIPAL_PREFIX
-from runctl.model.processes import ReplicaRecord
 from runctl.node.credentials import (
     CLUSTER_KEY_FILE,
     compute_token_digest,
@@ -93,8 +92,6 @@ class TokenRegistry:
         # Tokens with a valid signature that etcd has lost. An outage must not make them valid again.
         self._forgotten_digests: set[str] = set()
         self._min_replica_epochs: dict[str, int] = {}
-        # Each replica's record at the latest authentication that reached etcd.
-        self._known_replicas: dict[str, ReplicaRecord | None] = {}
         self._next_epoch_lookup_time = 0.0
         self._changed = Signal()
         self._revocations = RevocationCheck(context.store, self._add_revocations)
@@ -153,6 +150,7 @@ class TokenRegistry:
                 role=Role(claims.role),
                 replica=claims.name,
                 epoch=claims.epoch,
+                partition=claims.partition,
             )
         digest = compute_token_digest(token)
         record = _require_valid_record(self._records.get(digest) or await self._look_up_token(token))
@@ -169,11 +167,6 @@ class TokenRegistry:
             return {TOKENS.build_key(): revision}
         return {}
 
-    def get_known_replica(self, principal: ReplicaPrincipal) -> ReplicaRecord | None:
-        """Return the record of the caller's epoch, if this server has read it. This needs no etcd."""
-        replica = self._known_replicas.get(principal.replica)
-        return replica if replica and replica.epoch == principal.epoch else None
-
     async def _check_replica_epoch(self, claims: ReplicaClaims) -> None:
         """Without etcd, only an epoch that this server already knows to be stale is refused."""
         min_epoch = self._min_replica_epochs.get(claims.name, 0)
@@ -185,7 +178,6 @@ class TokenRegistry:
             else:
                 min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
                 self._min_replica_epochs[claims.name] = min_epoch
-                self._known_replicas[claims.name] = replica
         if claims.epoch < min_epoch:
             raise build_stale_epoch_error(claims.name, claims.epoch)
 

@@ -6,6 +6,8 @@ from collections.abc import Iterable
 
 import msgspec
 
+from runctl.model.processes import ReplicaRecord
+
 TOKEN_PREFIX = "replica."
 
 
@@ -13,6 +15,12 @@ class ReplicaClaims(msgspec.Struct, frozen=True):
     name: str
     epoch: int
     role: str
+    # That of the version which runs under `epoch`, or "" if it has none. None in a token of release 0.3.0 or earlier.
+    partition: str | None = None
+
+
+def build_replica_claims(replica: ReplicaRecord) -> ReplicaClaims:
+    return ReplicaClaims(replica.name, replica.epoch, replica.process.api_role, replica.process.partition or "")
 
 
 def sign_replica_token(key: bytes, claims: ReplicaClaims) -> str:

@@ -24,20 +24,24 @@ from runctl.model.identifiers import Stream
 from runctl.model.processes import ReplicaRecord, RolloutRecord
 from runctl.model.ticks import MAX_TICK
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
-from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
+from runctl.node.replica_tokens import build_replica_claims, sign_replica_token
 
 POSITION = {0: [(5, 10), (20, MAX_TICK)], 12: [(30, MAX_TICK)]}
 
 
+def build_replica(api, epoch, process=None, index=0):
+    return ReplicaRecord(process=process or api.spec.processes[0], index=index, server="s1", epoch=epoch)
+
+
 def build_placement(api, epoch, process=None, index=0):
-    record = ReplicaRecord(process=process or api.spec.processes[0], index=index, server="s1", epoch=epoch)
+    record = build_replica(api, epoch, process, index)
     return Transaction({}, {REPLICAS.build_key(record.name): REPLICAS.encode(record)})
 
 
 def place_replica(api, epoch, process=None, index=0):
     api.run_coroutine(api.store.commit(build_placement(api, epoch, process, index)))
     key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
-    return api.create_client(sign_replica_token(key, ReplicaClaims(f"dqm-{index}", epoch, "viewer")))
+    return api.create_client(sign_replica_token(key, build_replica_claims(build_replica(api, epoch, process, index))))
 
 
 def test_epoch_that_is_replaced_after_its_authentication_cannot_write(api, monkeypatch):

@@ -13,6 +13,8 @@ from runctl.api_server import removed_slots
 from runctl.api_server.routes import following
 from runctl.archive.following import SavedBatch
 from runctl.model.ticks import MAX_TICK
+from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
+from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
 from tests.unit.api.test_checkpoints import place_replica
 
 
@@ -129,11 +131,17 @@ def test_live_follower_keeps_a_removed_slot_that_may_have_unread_data(api):
     assert replica.save_checkpoint(CheckpointRequest(live=True, unread=unread, state="{}")).unread == unread
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only etcd has the version of a replica that is new to the server"
-)
-def test_share_of_a_new_replica_is_that_of_its_version_without_etcd(api):
+@pytest.mark.parametrize(("partition", "expected_count"), [("east", 4), (None, 16)])
+def test_share_of_a_new_replica_is_that_of_its_version_without_etcd(api, partition, expected_count):
     api.apply_edit(declare_partitions)
-    replica = place_replica(api, 1, replace(api.spec.processes[0], partition="east"))
+    replica = place_replica(api, 1, replace(api.spec.processes[0], partition=partition))
     api.store.is_available = False
-    assert sorted(replica.get_slot_share().unread) == [0, 1, 2, 3]
+    assert sorted(replica.get_slot_share().unread) == list(range(expected_count))
+
+
+def test_token_without_a_partition_gets_the_share_of_the_declared_version(api):
+    api.apply_edit(declare_partitions)
+    share = place_replica(api, 1, replace(api.spec.processes[0], partition="west")).get_slot_share()
+    key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
+    replica = api.create_client(sign_replica_token(key, ReplicaClaims("dqm-0", 1, "viewer")))
+    assert replica.get_slot_share().unread.keys() == share.unread.keys()

@@ -3,6 +3,8 @@
 from datetime import datetime
 from enum import StrEnum
 
+from pydantic import Field
+
 from runctl.api.schemas.base import CommandRequest, Name, NormalizedName, ResponseModel
 
 
@@ -29,6 +31,8 @@ class ReplicaPrincipal(Principal):
 
     replica: str
     epoch: int
+    # As in `ReplicaClaims`.
+    partition: str | None = Field(default=None, exclude=True)
 
 
 class TokenInfo(Principal):

@@ -20,7 +20,6 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
 from runctl.api_server.removed_slots import find_orphaned_slots, find_unread_removed_slots
 from runctl.api_server.replica_epochs import read_current_replica
-from runctl.api_server.token_registry import TokenRegistry
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
@@ -72,7 +71,8 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             if replica.index == 0:
                 orphaned_slots = await find_orphaned_slots(context, replica.process.name, request.slots)
                 removed_slots |= orphaned_slots
-        assignment = _assign_selected_slots(context.spec, replica.process.name, replica, request.slots, removed_slots)
+        partition = replica.process.partition or ""
+        assignment = _assign_selected_slots(context.spec, replica.process.name, partition, request.slots, removed_slots)
         assignment |= dict.fromkeys(removed_slots, replica.index)
         share = {slot for slot, index in assignment.items() if index == replica.index}
         first_start = old.first_start if old else None
@@ -110,9 +110,7 @@ async def get_slot_share(context: Context, principal: AnyRole, slots: str | None
     """Return the calling replica's share of the slots as on a first start. This needs no etcd, and stores nothing."""
     caller = _require_replica(principal)
     process_name, _, index = caller.replica.rpartition("-")
-    # During a rollout, the running version may have another partition than the declared one.
-    replica = context.get_service(TokenRegistry).get_known_replica(caller)
-    assignment = _assign_selected_slots(context.spec, process_name, replica, slots)
+    assignment = _assign_selected_slots(context.spec, process_name, caller.partition, slots)
     initial_tick = await _fetch_initial_tick(context)
     unread = {slot: [(initial_tick, MAX_TICK)] for slot in assignment if assignment[slot] == int(index)}
     present_tick = context.clock.get_confirmed_tick()
@@ -185,15 +183,17 @@ async def _commit_as_replica(
 def _assign_selected_slots(
     spec: ClusterSpec,
     process_name: str,
-    replica: ReplicaRecord | None,
+    partition: str | None,
     selection: str | None,
     unread_removed_slots: Set[SlotId] = frozenset(),
 ) -> dict[SlotId, int]:
+    """`partition` is that of the running version, as in `ReplicaClaims`. In a rollout, the declared one may differ."""
     process = next((process for process in spec.processes if process.name == process_name), None)
     if process is None or not process.replicas:
         raise UnavailableError(f"generation {spec.generation} declares no replica of process {process_name}")
     if selection is None:
-        modules = find_process_modules(spec, [replica.process if replica else process])
+        version = process if partition is None else replace(process, partition=partition or None)
+        modules = find_process_modules(spec, [version])
         slots = {slot.slot for slot in spec.slots if modules is None or slot.module in modules}
     elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)) and not unread_removed_slots:
         raise NotFoundError(f"none of slots {selection[:100]} exists; the slots are {format_slots(spec.slots_by_id)}")
