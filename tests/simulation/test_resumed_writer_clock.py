@@ -50,6 +50,25 @@ def test_resumed_writer_reports_no_future_loss_while_its_frontend_is_ahead(selec
     run_script(play_script, is_tolerated=False)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a reference, a lasting lead is confirmed")
+def test_resumed_writer_without_a_reference_saves_once_its_frontend_has_recovered(monkeypatch):
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        for _ in faults.pause_control_plane(cluster):
+            for _ in faults.hold_frontend_fault(cluster, "frontend-clock", offset_s=lead_s):
+                faults.restart_nodes(cluster, names := cluster.list_names(NodeKind.READOUT))
+                await asyncio.sleep(lead_s + 6)
+            await asyncio.sleep(5)
+            present_tick = cluster.get_present_tick()
+            extents = [extent for writer in list_log_writers(cluster, names) for extent in writer.extents]
+            assert any(extent.start_tick <= present_tick - to_ticks(1) < extent.end_tick for extent in extents)
+
+    lead_s = 20
+    # As after a reboot, no cached offset is valid.
+    monkeypatch.setattr(AssignmentCache, "update_clock_offset", lambda *_: None)
+    run_script(play_script, is_tolerated=False)
+
+
 def test_resumed_writer_saves_after_an_overrun_although_the_wall_clock_is_behind(select_writers, monkeypatch):
     def read_wrong_wall_clock(clock):
         wall_tick = clock._spec.convert_time_to_tick(clock._context.read_wall_clock())

@@ -129,3 +129,9 @@ def test_a_replaced_provisional_acceptance_does_not_outlast_the_cancelled_drill(
     assert tracker.find_active_dump(0).stop_tick == to_ticks(1101)
     tracker.observe_schedule(Schedule(windows=(build_window(1001, 1010),)), to_ticks(1010), 10)
     assert tracker.find_active_dump(10) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a monitor of 0.3.0 keeps no alert and no version")
+def test_a_dump_from_a_monitor_of_0_3_0_outlasts_an_older_schedule_without_an_alert_file():
+    adopted = ActiveDump(to_ticks(995), to_ticks(1100), end_time=100)
+    assert list_events({5: Schedule(version=6)}, adopted) == [(0, "dump_start"), (100, "dump_end")]

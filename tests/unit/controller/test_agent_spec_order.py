@@ -22,3 +22,11 @@ def test_content_that_was_applied_last_gets_the_highest_generation(applied_time,
         specs.add_spec(added_spec)
         newest = specs.get_newest_spec()
         assert (newest.name, newest.generation) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spec without `applied_time` counts as the earlier one")
+def test_later_spec_whose_applied_time_a_daemon_of_0_3_0_has_dropped_survives_a_rollback():
+    stored_spec = ClusterSpec(name="lab", generation=2, applied_time=200.0, ring_depth_s=10)
+    specs = AgentSpecs(SimpleNamespace(cluster_spec=stored_spec), lambda _: None)
+    specs.add_spec(ClusterSpec(name="lab", generation=3, ring_depth_s=20))
+    assert specs.get_newest_spec().ring_depth_s == 20

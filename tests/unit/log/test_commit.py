@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.log.commit import MAX_FRONTEND_GAP_COUNT, LogFacts, decide_slot
+from runctl.log.commit import MAX_FRONTEND_GAP_COUNT, MIN_SKIPPED_COUNT, LogFacts, decide_slot
 from runctl.log.fencing import compute_fenced_tick
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges, merge_gaps
@@ -212,3 +212,14 @@ def test_decision_forgets_none_of_the_ranges_that_it_skips():
     facts = {"reported_extents": extents, "expired_tick": 40, "requestable_tick": 40, "requested": []}
     record = decide_log(STEADY, build_answers("ab", STEADY, 40), **facts).record
     assert len(record.logs[STREAM].skipped) == len(extents)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log remembers only MIN_SKIPPED_COUNT old ranges")
+def test_alert_that_no_writer_holds_lists_its_loss_after_many_later_commits():
+    record, extents = STEADY, []
+    for end_tick in range(2, 2 * (MIN_SKIPPED_COUNT + 2), 2):
+        extents = [*extents, build_extent(end_tick - 1, end_tick)]
+        facts = {"reported_extents": extents, "expired_tick": end_tick, "requestable_tick": end_tick}
+        record = decide_log(record, build_answers("ab", STEADY, end_tick), requested=[], **facts).record
+    decision = decide_log(record, build_answers("ab", STEADY, end_tick), requested=[(0, 4)], **facts)
+    assert list_gap_ranges(decision.losses[STREAM]) == [(0, 1), (2, 3)]
