@@ -8,6 +8,8 @@
 
 **Fix:** None. Allowing every `https:` origin would let an injected script send the token anywhere. An automatic reload
 would discard an open dialog, and can silence alarms until the next click. Neither was built.
+A worker gets its own policy when it loads, so a new one could reach the added server. But every request would have to go
+through it, and it can load only while the page's own server is up. That was not built either.
 
 **Test:** `tests/console/test_added_api_server.py`, expected to fail.
 

@@ -12,7 +12,8 @@ a trigger's greatest age ago, so it closed the holes as `not_requested`. It reme
 requestable. So a reported loss stays `pending`, and keeps its reason. A commit also no longer forgets ranges that it has just skipped, which covers
 writers that restart as etcd returns; those losses are `ring_overrun`.
 
-**Limit:** If neither writer of a slot holds the alert, and further commits skip eight more ranges before it is recorded, the loss is still not listed.
+**Limit:** If neither writer of a slot holds the alert, and further commits skip eight more ranges before it is recorded, the loss is still not listed. `test_alert_that_no_writer_holds_lists_its_loss_after_many_later_commits`
+in `tests/unit/log/test_commit.py` shows that, and is expected to fail. Any fixed number of ranges has this limit, and the slot's record must stay small.
 
 **Test:** `tests/simulation/test_late_recording.py`, and `test_decision_forgets_none_of_the_ranges_that_it_skips` in `tests/unit/log/test_commit.py`.
 

@@ -11,6 +11,7 @@ which stands still in an outage.
 between them. The writer counts them as settled, which also joins its saved ranges. The early `data_lost` alarm, which does not wait for a fence, uses only the latest 500.
 
 **Limit.** The list still gains an entry where the reason changes, or where unrequested ticks lie between two losses. No list of fixed size can keep any number of such boundaries.
+Joining or dropping such entries would give lost ticks a wrong reason, which is worse than the growth. Keeping them on disk would not shorten the reports, which would need acknowledgements. Neither was built.
 
 **Test.** `test_losses_that_the_writers_join_in_an_outage_enter_the_log_with_their_reason` in `tests/simulation/test_long_outages.py`, and `tests/unit/log/test_writer.py`.
 

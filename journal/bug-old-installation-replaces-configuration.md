@@ -15,6 +15,7 @@ An installation ID was rejected: a restore before the first `apply` would inheri
 
 **Limits.** The wall clocks must be right to within the time between the two `apply` commands. A configuration of 0.3.0 has no time and counts as earlier, and daemons of 0.3.0 drop the
 field. So two `apply` commands during the upgrade's restart, with a rollback of etcd to between them, can leave the first in force.
+An expected failure in `tests/unit/controller/test_agent_spec_order.py` shows that. A server of an earlier installation on 0.3.0 gives the same input, so the other order would bring this bug back for it.
 A remembered run that is not in the backup keeps its generation number, which the new installation may have used for another file.
 
 **Tests.** `tests/cluster/store/test_returning_configuration.py`, `tests/unit/agent/test_spec_gossip.py`,

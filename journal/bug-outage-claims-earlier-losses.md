@@ -19,3 +19,7 @@ storage or capacity now ends its outage 0.5 s later. The test is in `tests/simul
 
 That file also has an expected failure for writers that are paused or dead as the outage ends. Nobody then sees when the front-end returned. Evidence comes only every few
 seconds, so a shorter margin would call the end of every real outage `ring_overrun`.
+
+A later attempt ended a past outage 0.5 s after its last evidence. The expected failure then passed, and so did the other simulation tests that name `frontend_down`, so that claim
+is too strong: writers that keep running report while the range is still open. It was not kept. A writer that starts just after an outage relies on the margin, by reading, and the fault
+tests on real clusters, which check loss reasons under load, were not run with it. It is the next thing to try.

@@ -32,6 +32,7 @@ The simulation's oracle now checks at each acknowledgement that an epoch has one
 
 **Cost.** A slot's epochs are 1, 5, 9 and so on. The 1,000 epochs that a recovery skips cover 250 leases. Data that crashes its writer can do so three more times in an outage.
 A slot still waits after a fourth restart in one outage, or if half of its nodeset is unreachable or has restarted.
+A power loss can also take the unsynced file, which the simulation's never does. That breaks no guarantee: the slot's other writer continues, and the failure of both exceeds the design.
 
 ## With a busy controller
 

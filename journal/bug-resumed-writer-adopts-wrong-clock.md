@@ -23,3 +23,7 @@ and the controller committed them without a look at its own clock.
 
 **Cost.** One more write of the cache after a start, and after each 0.25 s of drift. If a writer's server has rebooted with a wall clock that is over 30 s behind,
 and no controller or peer has the time, the writer cannot resume after an overrun for as long as that error instead of for 30 s. A front-end that stays wrong for longer than its lead is still confirmed there.
+
+**Open.** That writer then saves ticks in the future, and nothing until the true time has reached them. `test_resumed_writer_without_a_reference_saves_once_its_frontend_has_recovered` is
+expected to fail, and passes with a cached offset or a shorter fault. The writer has only the front-end's clock and the wall clock, and cannot tell which is wrong. If it never confirmed the
+front-end's, a wrong wall clock would stop it after an overrun until a controller returns.

@@ -18,3 +18,4 @@ Keeping such holes `pending` until they could be trimmed was rejected. With all 
 
 **Cost.** Each term reads the loss index, and the gap records of every file that overlaps a loss, in the background. This was not measured. Files are immutable, so the newer
 one keeps its gap records, and a `download` of both can have fragments twice. If only the older one is released, readers get those gap records again.
+An expected failure in `tests/unit/controller/test_disproved_losses.py` shows the shared fragments. Each file has ticks that the other lacks, so a fix must write a third.
