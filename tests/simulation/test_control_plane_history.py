@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from runctl.controller.run.outages import OutageRecorder
 from runctl.controller.run.periodic_records import COMMIT_INTERVAL_S
 from runctl.controller.run.trends import SAMPLE_INTERVAL_S
 from runctl.etcd.keys import EVENTS
@@ -13,6 +14,7 @@ from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import FIRST_CELL, ServerSpec
 from runctl.model.ticks import to_seconds
+from runctl.runs.live_time import LiveTimeTracker
 from runctl.runs.live_time_records import LIVE_TIME
 from tests.simulation.faults import cut_links, cut_power, get_host, list_hosts, lose_store_quorum, pause_control_plane
 from tests.simulation.health_checks import read_alarms, run_health_script
@@ -197,5 +199,28 @@ def test_idle_cluster_stores_its_periodic_records_in_one_commit_per_second():
         [segments] = cluster.read_table(LIVE_TIME).values()
         assert to_seconds(segments[-1].end_tick - old_segments[-1].end_tick) > 28
         assert to_seconds(cluster.read_table(CONTROLLER_TICK)[CONTROLLER_TICK.prefix] - old_tick) > 28
+
+    run_health_script(play_script)
+
+
+def test_each_commit_of_live_time_has_all_that_could_be_decided_at_its_start(monkeypatch):
+    """Otherwise the unknown time of an outage begins up to a summary interval earlier."""
+    decision_times, ages_s = [], []
+    add_summaries, list_keys = LiveTimeTracker.add_summaries, OutageRecorder.list_keys
+
+    def record_decision(*arguments):
+        decision_times.append(asyncio.get_running_loop().time())
+        return add_summaries(*arguments)
+
+    def record_commit(recorder):
+        ages_s.extend(asyncio.get_running_loop().time() - time for time in decision_times[-1:])
+        return list_keys(recorder)
+
+    monkeypatch.setattr(LiveTimeTracker, "add_summaries", record_decision)
+    monkeypatch.setattr(OutageRecorder, "list_keys", record_commit)
+
+    async def play_script(_cluster, _operator):
+        await asyncio.sleep(20)
+        assert len(ages_s) > 10 and max(ages_s) == 0
 
     run_health_script(play_script)

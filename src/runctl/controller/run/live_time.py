@@ -22,20 +22,24 @@ class LiveTimeRecorder:
     _summary_sources: Sequence[Callable[[Tick], ReadinessSummary]]
 
     def __post_init__(self) -> None:
+        self._tracker: LiveTimeTracker | None = None
         self._uncommitted: list[LiveSegment] = []
 
     async def run(self) -> None:
         """Decide segments. PeriodicCommitter stores them, so a commit that waits for etcd delays no summary."""
-        tracker = None
         while True:
-            if (present_tick := self._clock.get_confirmed_tick()) is not None:
-                tracker = tracker or LiveTimeTracker(present_tick)
-                segments = tracker.add_summaries(present_tick, self._collect_summaries(present_tick))
-                # Unknown time needs no record. After a step of the clock, it could span thousands of days.
-                self._uncommitted = [
-                    segment for segment in extend_record(self._uncommitted, segments) if not segment.is_unknown
-                ]
+            self.decide_segments()
             await asyncio.sleep(SUMMARY_INTERVAL_S)
+
+    def decide_segments(self) -> None:
+        if (present_tick := self._clock.get_confirmed_tick()) is None:
+            return
+        self._tracker = self._tracker or LiveTimeTracker(present_tick)
+        segments = self._tracker.add_summaries(present_tick, self._collect_summaries(present_tick))
+        # Unknown time needs no record. After a step of the clock, it could span thousands of days.
+        self._uncommitted = [
+            segment for segment in extend_record(self._uncommitted, segments) if not segment.is_unknown
+        ]
 
     def _collect_summaries(self, present_tick: Tick) -> list[ReadinessSummary]:
         summaries = [build_summary(present_tick) for build_summary in self._summary_sources]

@@ -29,6 +29,8 @@ class PeriodicRecord(Protocol):
 class PeriodicCommitter:
     _store: TermStore
     _records: Sequence[PeriodicRecord]
+    # Called before each commit, because a failure of the controller loses whatever the last commit has omitted.
+    _refresh_records: Callable[[], None]
 
     async def run(self) -> None:
         while True:
@@ -37,6 +39,7 @@ class PeriodicCommitter:
             await asyncio.sleep(COMMIT_INTERVAL_S)
 
     async def _commit_updates(self) -> None:
+        self._refresh_records()
         keys = [key for record in self._records for key in record.list_keys()]
         entries = (await self._store.etcd.get_keys(keys)).entries
         values = {entry.key: entry.value for entry in entries}

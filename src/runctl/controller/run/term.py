@@ -229,7 +229,7 @@ class RunTerm(ActiveTerm):
         dumps = CellReadiness(self.cells)
         triggers = TriggerReadiness(self.store, self.membership, agents, self._followers)
         live_time = LiveTimeRecorder(self.membership, self._clock, [dumps.build_summary, triggers.build_summary])
-        return [live_time, PeriodicCommitter(self.store, [live_time, outages])]
+        return [live_time, PeriodicCommitter(self.store, [live_time, outages], live_time.decide_segments)]
 
     def _create_archive_reconciler(self, alerts: AlertRecorder) -> ArchiveReconciler:
         archive = ArchiveReconciler(
