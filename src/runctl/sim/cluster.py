@@ -187,6 +187,13 @@ class SimulatedCluster:
         """Inject one fault on all `targets` at once, and return the `time.monotonic()` at which it took effect."""
         return float(self._call_supervisor("inject_fault", build_fault(kind, targets, options)))
 
+    def inject_fault_at(self, start_time: float, kind: FaultKind | str, *targets: str) -> float:
+        """Like `inject_fault`, at the monotonic `start_time`. No other call is served until then.
+
+        The supervisor does the waiting, so the fault is on time even if the caller's other threads hold the GIL.
+        """
+        return float(self._call_supervisor("inject_fault_at", start_time, build_fault(kind, targets, {})))
+
     def restore(self, *targets: str) -> float:
         """End every fault on `targets`, boot those that are down, and return the `time.monotonic()` of that."""
         return float(self._call_supervisor("restore_targets", targets))

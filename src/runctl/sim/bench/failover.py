@@ -94,6 +94,12 @@ def measure_cluster_cores(pids: Collection[int], dump_duration_s: float) -> floa
     return measure_cores()
 
 
+def measure_max_cores(meters: Collection[Callable[[], float]], end_time: float) -> float:
+    """Return the highest result of `meters` at the monotonic `end_time`."""
+    time.sleep(max(0.0, end_time - time.monotonic()))
+    return max(measure_cores() for measure_cores in meters)
+
+
 def throttle_controllers(cluster: SimulatedCluster, cpu_percent: float) -> None:
     """Call this at the alert. The limit lasts until the dump's last tick has left the ring."""
     targets = list_process_targets(cluster.spec, NodeKind.CONTROLLER)
@@ -188,10 +194,11 @@ def pause_control_plane(cluster: SimulatedCluster, failed_servers: Collection[st
             cluster.restore(f"process/{node.name}")
 
 
-def inject_failure(cluster: SimulatedCluster, failure: Failure) -> float:
-    """Return the time of the fault, after any outage of the control plane has ended."""
+def inject_failure(cluster: SimulatedCluster, failure: Failure, start_time: float) -> float:
+    """Begin at the monotonic `start_time`. Return the time of the fault, after any outage of the control plane."""
     if not failure.control_outage_s:
-        return cluster.inject_fault(failure.kind, failure.target)
+        return cluster.inject_fault_at(start_time, failure.kind, failure.target)
+    time.sleep(max(0.0, start_time - time.monotonic()))
     with pause_control_plane(cluster, failure.servers):
         fault_time = cluster.inject_fault(failure.kind, failure.target)
         time.sleep(failure.control_outage_s)
@@ -257,12 +264,12 @@ def run_failover_trial(
             cell_controllers = experiment.client.get_status().cell_controllers
             controller_meters = [start_cpu_meter([pid]) for pid in controller_pids]
             # The dump starts when the alert arrives. The reply can take seconds longer, so the fault does not await it.
-            with ThreadPoolExecutor(2) as executor:
+            with ThreadPoolExecutor(3) as executor:
+                planned_time = time.monotonic() + fault_delay_s
                 alert = executor.submit(experiment.start_dump)
                 cluster_cores = executor.submit(measure_cluster_cores, pids, experiment.spec.dump.duration_s)
-                time.sleep(fault_delay_s)
-                controller_cores = max(measure_cores() for measure_cores in controller_meters)
-                fault_time = inject_failure(experiment.cluster, failure)
+                controller_cores = executor.submit(measure_max_cores, controller_meters, planned_time)
+                fault_time = inject_failure(experiment.cluster, failure, planned_time)
                 orphaned = {slot for slot, info in slots.items() if failure.is_owner_lost(info)}
                 readable_s = measure_readable_time(experiment, min(orphaned), fault_time)
             dump = alert.result()
@@ -286,7 +293,7 @@ def run_failover_trial(
             "settle_s": settle_s,
             "peak_delay_s": peak_save.time - fault_time,
             "readable_s": readable_s,
-            "controller_cores": controller_cores,
+            "controller_cores": controller_cores.result(),
             "cluster_cores": cluster_cores.result(),
             "affected_slots": len(affected),
             "lookback_peak_unsaved_age_s": lookback.peak_unsaved_age_s,

@@ -149,9 +149,10 @@ class Machines:
     def list_pids(self, selections: Collection[Selection]) -> set[int]:
         init_pids = {machine.init_pid for machine, process_name in selections if not process_name}
         pids = set(self._process_table.list_descendants(init_pids)) if init_pids else set()
-        for machine, process_name in selections:
-            if process_name:
-                pids |= {entry.pid for entry in self.describe_processes([machine]) if entry.name == process_name}
+        # One scan of /proc serves all names. A throttle lists its processes in every period, while they are stopped.
+        if names := {(machine.name, process_name) for machine, process_name in selections if process_name}:
+            processes = self.describe_processes({machine for machine, process_name in selections if process_name})
+            pids |= {entry.pid for entry in processes if (entry.server, entry.name) in names}
         return pids
 
     def stop_processes(self, selections: Collection[Selection]) -> float:

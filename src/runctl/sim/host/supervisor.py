@@ -97,6 +97,17 @@ class HardwareSupervisor:
         self._log_action(fault.kind, fault.targets)
         return self._injector.inject_fault(fault)
 
+    def inject_fault_at(self, start_time: float, fault: Fault) -> float:
+        while time.monotonic() < start_time:
+            timeouts_s = (
+                self._injector.end_expired_faults(),
+                self._injector.switch_throttles(),
+                start_time - time.monotonic(),
+            )
+            time.sleep(max(0.0, min(timeout_s for timeout_s in timeouts_s if timeout_s is not None)))
+        self._injector.continue_throttled_processes()
+        return self.inject_fault(fault)
+
     def restore_targets(self, targets: tuple[str, ...]) -> float:
         self._log_action("restore", targets)
         return self._injector.restore_targets(targets)
