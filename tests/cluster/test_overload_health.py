@@ -1,10 +1,13 @@
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 
 import pytest
 
 from runctl.api.errors import CommandRefusedError
+from runctl.model.alarms import CELL_UNAVAILABLE_KEY, STARVATION_KEY
 from runctl.model.identifiers import NodeKind
+from runctl.sim.faults import list_process_targets
 from tests.support.cli import run_cli_json
 from tests.support.progress import wait_for_capture
 from tests.support.waiting import wait_until
@@ -18,23 +21,32 @@ def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_befo
     wait_for_capture(cluster, 2)
     # The earliest monotonic time at which the headroom can reach 0.
     overrun_time = time.monotonic() + wait_until(lambda: client.get_status().min_ring_headroom_s)
-    cluster.inject_fault(
-        "slow-disk", *(f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.STORAGE)), delay_s=1
-    )
+    is_controller_starved = False
 
     def is_overrun_near():
-        """A starved controller reports no headroom. That status is judged by the lowest headroom that is possible."""
-        nonlocal overrun_time
+        """A status without a headroom is judged by the lowest headroom that is possible.
+
+        A starved controller can report none until after the first loss, so its `degraded` status also ends the wait.
+        """
+        nonlocal overrun_time, is_controller_starved
         request_time = time.monotonic()
-        statuses.append(client.get_status())
-        if (headroom_s := statuses[-1].min_ring_headroom_s) is None:
+        statuses.append(status := client.get_status())
+        if (headroom_s := status.min_ring_headroom_s) is None:
             headroom_bounds_s.append(overrun_time - time.monotonic())
-            return False
-        overrun_time = request_time + headroom_s
+            is_controller_starved |= any(
+                item.key in (STARVATION_KEY, CELL_UNAVAILABLE_KEY) for item in status.conditions
+            )
+            return is_controller_starved and status.health == "degraded" and headroom_bounds_s[-1] < 0.5
+        overrun_time, is_controller_starved = request_time + headroom_s, False
         headroom_bounds_s.append(headroom_s)
         return headroom_s < 0.5
 
-    wait_until(is_overrun_near, 120)
+    targets = list_process_targets(cluster.spec, NodeKind.STORAGE)
+    # Health is `at_risk` for about 1 s. The injection can take longer, so the polling does not await it.
+    with ThreadPoolExecutor(1) as executor:
+        injection = executor.submit(cluster.inject_fault, "slow-disk", *targets, delay_s=1)
+        wait_until(is_overrun_near, 120)
+    injection.result()
     assert statuses[-1].health == "degraded" and client.list_runs()[0].lost_ticks == 0
     with pytest.raises(CommandRefusedError, match="degraded"):
         client.next_run()
