@@ -163,7 +163,7 @@ def test_alert_without_etcd_is_announced_after_the_cluster_clock_has_stepped_bac
     cluster.inject_fault("frontend-clock", "module/m1", "module/m2", offset_s=-600)
     endpoint = cluster.client.settings.endpoints[0]
     with Client(replace(cluster.client.settings, endpoints=[endpoint])) as client:
-        wait_until(lambda: client.get_clock().present_tick < first_tick, 60)
+        wait_until(lambda: (client.get_clock().present_tick or first_tick) < first_tick, 60)
         cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.ETCD))
         client.send_alert()
     wait_until(lambda: [event["event"] for event in list_events()] == ["dump_start", "dump_end"])

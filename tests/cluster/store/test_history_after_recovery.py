@@ -20,7 +20,13 @@ from tests.cluster.store.test_older_store import read_epochs, repeat_until_accep
 from tests.support.cells import limit_cell_size
 from tests.support.history_answers import HistoryChecker
 from tests.support.progress import sleep_until_tick, wait_for_capture
-from tests.support.run_checks import wait_for_dump, wait_for_run
+from tests.support.run_checks import (
+    send_checked_alert,
+    send_numbered_alert,
+    wait_for_dump,
+    wait_for_dump_number,
+    wait_for_run,
+)
 from tests.support.waiting import wait_until
 
 SLOT_COUNT = 4
@@ -39,11 +45,11 @@ def take_run_and_dump(cluster, is_complete):
     wait_for_capture(cluster)
     if not is_complete:
         cluster.inject_fault("frontend-link-down", "module/m1")
-    alert = client.send_alert()
+    alert = send_checked_alert(client)
     if not is_complete:
         sleep_until_tick(cluster, alert.start_tick + to_ticks(1.5))
         cluster.restore("module/m1")
-    dump = wait_for_dump(cluster, alert.number)
+    dump = wait_for_dump(cluster, wait_for_dump_number(client, alert))
     wait_for_capture(cluster)
     client.stop_run()
     run = wait_for_run(cluster, run_number)
@@ -123,7 +129,7 @@ def test_answers_survive_a_recovery(
 
     with contextlib.closing(HistoryChecker(client.settings)) as checker:
         build_history(cluster, checker, targets, tmp_path, are_controllers_affected)
-        epochs, open_dump = read_epochs(cluster), client.send_alert()
+        epochs, open_dump = read_epochs(cluster), send_numbered_alert(client)
         with checker.check_continuously():
             cluster.inject_fault(fault, *targets)
             cluster.restore(*list_process_targets(cluster.spec, NodeKind.ARCHIVER))
