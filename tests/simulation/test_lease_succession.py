@@ -10,6 +10,8 @@ import pytest
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import SUCCESSOR_EPOCH_COUNT, WriterRole
+from runctl.model.spec import FIRST_CELL
+from runctl.protocol.membership import NodeExit
 from runctl.protocol.queries import GetHealth, GetSlots, MoveSlots
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, wait_until
@@ -73,6 +75,25 @@ def test_writers_without_a_cache_get_their_leases_from_a_controller_without_a_st
             cluster.cache_files.clear()
             faults.restart_nodes(cluster, list_writers(cluster))
             await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+
+    run_script(play_script)
+
+
+def test_writers_that_return_one_after_the_other_without_a_store_know_each_other():
+    async def play_script(cluster, _operator):
+        await wait_for_schedule(cluster)
+        names = faults.list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+        membership = cluster.get_active_term(FIRST_CELL).membership
+        for _ in cut_store(cluster):
+            for name in names:
+                cluster.kill_node(name)
+                membership.record_exit(None, NodeExit(name, membership.members[name].pid))
+            await asyncio.sleep(0.5)
+            for name in names:
+                cluster.start_node(name)
+                await asyncio.sleep(0.3)
+            await asyncio.sleep(RESUME_TIMEOUT_S)
+            assert [len(find_capture(cluster, name).peers) for name in names] == [1, 1]
 
     run_script(play_script)
 

@@ -50,7 +50,17 @@ class AssignmentPublisher:
 
     def mark_member(self, member: Member) -> None:
         if member.node.kind is NodeKind.READOUT:
-            self._work.add_item(self._send_assignment, member.node.name, WorkPriority.LEASES)
+            for node in (member.node.name, *sorted(self._list_predecessor_peers(member.node.name))):
+                self._work.add_item(self._send_assignment, node, WorkPriority.LEASES)
+
+    def _list_predecessor_peers(self, node: str) -> set[str]:
+        """Return the writers of the slots that `node` may resume. Their assignments omit its lease while it is down."""
+        peers: set[str] = set()
+        for slot in self._table.slots_by_node[node]:
+            writers = [lease.writer for lease in self._table.get_record(slot).list_valid_leases() if lease.writer]
+            if any(writer.node == node and self._membership.has_exited(writer) for writer in writers):
+                peers.update(writer.node for writer in writers)
+        return peers
 
     def _send_assignment(self, node: str) -> None:
         # A process without a connection is marked again when it registers. A silent one gets nothing until it returns,
