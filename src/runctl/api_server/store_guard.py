@@ -6,15 +6,23 @@ commands, restores and reads of runs and dumps are refused, and alerts take the 
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from runctl.api_server.context import ApiContext
-from runctl.etcd.archive_tables import ARCHIVE_REBUILD
-from runctl.etcd.keys import RECOVERY, SPEC
-from runctl.etcd.store import STORE_PROBE_INTERVAL_S, StoreUnavailableError, Transaction, TransactionResult
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD, UNLISTED_PREFIX
+from runctl.etcd.keys import ARCHIVE_LOSSES, RECOVERY, SPEC
+from runctl.etcd.store import (
+    LIST_TIMEOUT_S,
+    STORE_PROBE_INTERVAL_S,
+    Entry,
+    StoreUnavailableError,
+    Transaction,
+    TransactionResult,
+    build_prefix_range,
+)
 from runctl.model.control import ControlRecord
 from runctl.protocol.membership import GetMarks
 from runctl.runs.tables import CONTROL, REBUILD, REGISTRY_VERSION
@@ -36,6 +44,8 @@ class RecoveryState(NamedTuple):
     is_in_progress: bool
     # Each recovery changes it.
     registry_version: bytes | None
+    # The losses that a recovery has recorded without a file. They change when a file returns, as the loss index does.
+    unlisted_losses: Sequence[Entry] = ()
 
 
 class StoreGuard:
@@ -84,7 +94,9 @@ class StoreGuard:
     async def read_recovery_state(self) -> RecoveryState:
         keys = [table.prefix for table in (REGISTRY_VERSION, RECOVERY, REBUILD, ARCHIVE_REBUILD)]
         version, *markers = (await self.read_verified(lambda: self._context.store.get_keys(keys))).entries
-        return RecoveryState(any(entry.value is not None for entry in markers), version.value)
+        key_range = build_prefix_range(ARCHIVE_LOSSES.build_key(UNLISTED_PREFIX))
+        unlisted_losses, _ = await self._context.store.get_range(*key_range, timeout_s=LIST_TIMEOUT_S)
+        return RecoveryState(any(entry.value is not None for entry in markers), version.value, unlisted_losses)
 
     async def commit_verified(self, transaction: Transaction) -> TransactionResult:
         await self.verify_store()

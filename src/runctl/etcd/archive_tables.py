@@ -10,3 +10,5 @@ CATALOGUE = Table(HISTORY_PREFIX + "catalogue/", ArchiveFile)
 RESTORED_OFFSITE_COPIES = Table(LIVE_PREFIX + "restored_offsite_copies/", OffsiteCopy)
 # It exists from the recovery of an older store until the archivers have been asked about all trimmed ticks.
 ARCHIVE_REBUILD = Table(STATE_PREFIX + "archive_rebuild", ArchiveRebuild)
+# The start of the name of a loss in ARCHIVE_LOSSES whose file is not known, because an older store has forgotten it.
+UNLISTED_PREFIX = "unlisted/"

@@ -286,10 +286,11 @@ def test_recovery_restores_the_logs_of_a_removed_module_whose_disks_are_gone(sta
 
 def wait_until_dump_is_restored(client, dump, expected):
     wait_until(lambda: client.list_files(dump_number=1), 60)
-    # While the returned copies are being checked, their ticks are `pending` instead of lost.
-    wait_until(lambda: ((record := client.get_dump(1)).lost_ticks, record.pending_ticks) == (dump.lost_ticks, 0), 20)
-    actual = client.verify_data(DataSelection(dump=1))
+    wait_until(lambda: client.get_dump(1).lost_ticks <= dump.lost_ticks, 20)
+    # While the returned copies are being checked, `verify` may answer with status 503. Its first report must be right.
+    actual = wait_until(lambda: client.verify_data(DataSelection(dump=1)), 20)
     assert (actual.fragment_count, actual.violations) == (expected.fragment_count, [])
+    wait_until(lambda: ((record := client.get_dump(1)).lost_ticks, record.pending_ticks) == (dump.lost_ticks, 0), 20)
 
 
 def test_archivers_that_were_declared_lost_in_a_recovery_cancel_the_loss_when_they_return(start_cluster):

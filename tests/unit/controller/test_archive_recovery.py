@@ -13,10 +13,10 @@ from runctl.etcd.store import Transaction
 from runctl.model.archive import ArchiveRebuild
 from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import Stream
-from runctl.protocol.archive import CopyState, FileCopy, RestoredLogs, RestoreRemovedLogs
+from runctl.protocol.archive import CopyState, FileCopy, LocateArchivedTick, RestoredLogs, RestoreRemovedLogs
 from runctl.protocol.archive_history import FileLosses, ReleaseLogPage
 from runctl.protocol.storage import Trim
-from runctl.transport.errors import UnreachableError
+from runctl.transport.errors import RefusedError, UnreachableError
 from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import FILE, Surface, build_file, create_surface_with_trimmed_file
 
@@ -124,6 +124,35 @@ async def test_returned_file_cancels_a_loss_only_once_its_own_losses_are_indexed
     await recovery.reconcile_catalogue()
     entries = (await surface.store.etcd.get_range(LOSSES.prefix, LOSSES.prefix_end)).entries
     assert ([LOSSES.decode(value) for _, value, _ in entries], surface.list_loss_reasons()) == ([loss], [])
+
+
+@pytest.mark.parametrize("is_intact", [False, True])
+@run_in_loop
+async def test_returned_file_is_not_read_as_lost_while_it_is_checked(is_intact):
+    surface, request = Surface(), LocateArchivedTick(0, Stream.RAW, 0)
+    await surface.catalogue.load_files()
+    recovery = await start_recovery(surface)
+    for view in surface.views:
+        view.member.connection = SimpleNamespace(call=AsyncMock(return_value=ReleaseLogPage([])))
+        view.report.directory = "files"
+    await recovery._releases.read_logs()
+    await recovery._examine_trimmed_ticks(ArchiveRebuild())
+    assert (await surface.router.dispatch_message(None, request)).next_loss == Gap(0, 100, GapReason.STORAGE_LOST)
+
+    async def report_copy(copy):
+        surface.views[0].copies[FILE.name] = copy
+        surface.catalogue.unsettled_names.add(FILE.name)
+        await recovery.reconcile_catalogue()
+
+    await report_copy(FileCopy(FILE, CopyState.DAMAGED, "it has returned, and has not been checked yet"))
+    with pytest.raises(RefusedError, match="has not been checked yet") as error:
+        await surface.router.dispatch_message(None, request)
+    assert error.value.code == "unavailable"
+
+    set_file_losses(surface, [])
+    await report_copy(FileCopy(FILE, CopyState.PUBLISHED if is_intact else CopyState.DAMAGED))
+    reply = await surface.router.dispatch_message(None, request)
+    assert (reply.next_loss, len(reply.location.copies)) == (None, int(is_intact))
 
 
 @run_in_loop

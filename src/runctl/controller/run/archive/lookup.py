@@ -16,6 +16,7 @@ from runctl.model.archive import ArchiveFile, FileState
 from runctl.model.health import format_names
 from runctl.protocol.archive import (
     CopyLocation,
+    CopyState,
     FileLocation,
     FileLocationList,
     FileSelection,
@@ -50,7 +51,9 @@ class FileLookup:
         file, next_tick = self.catalogue.locate_tick(request.slot, request.stream, request.tick)
         if file:
             file, next_tick = self._earlier_files.locate_tick(file, request.slot, request.tick)
-        next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick)
+        if file and self._losses.has_unlisted_loss(request.slot, request.stream, request.tick):
+            self._check_returned_file(file)
+        next_loss = self._losses.find_next_loss(request.slot, request.stream, request.tick, has_file=file is not None)
         undecided_tick = self._losses.find_undecided_tick(request.slot, request.stream, request.tick)
         return TickLocation(self._locate_file(file) if file else None, next_tick, next_loss, undecided_tick)
 
@@ -69,6 +72,16 @@ class FileLookup:
             raise RefusedError(
                 "the files are not known yet, because etcd was older than the cluster and too few archivers have "
                 "answered since; see `runctl status`",
+                "unavailable",
+            )
+
+    def _check_returned_file(self, file: ArchiveFile) -> None:
+        """Refuse a read of `file`, whose losses are not indexed yet, unless every copy has failed its check."""
+        copies = [view.copies[file.name] for view in self._pool.views.values() if file.name in view.copies]
+        if any(copy.state is not CopyState.DAMAGED or copy.read_error for copy in copies):
+            raise RefusedError(
+                f"archive file {file.name} has returned after a recovery of etcd, and has not been checked yet; "
+                "try again, or see `runctl status`",
                 "unavailable",
             )
 

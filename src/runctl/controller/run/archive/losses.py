@@ -16,7 +16,7 @@ from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
 from runctl.controller.work_queue import WorkPriority, WorkQueue
-from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD, UNLISTED_PREFIX
 from runctl.etcd.keys import ARCHIVE_LOSSES
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import Outcome, Transaction
@@ -33,9 +33,6 @@ from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_names
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
-
-# The start of the name of a loss whose file is not known, because an older store has forgotten it.
-UNLISTED_PREFIX = "unlisted/"
 
 
 @dataclass(eq=False)
@@ -76,20 +73,32 @@ class ArchiveLossRecorder:
 
     def find_undecided_tick(self, slot: SlotId, stream: Stream, tick: Tick) -> Tick:
         """Return the first tick from `tick` on for which the lack of a file or a loss does not prove a release."""
-        ticks = [gap.start_tick for gap in self._iterate_gaps(slot, stream, tick) if not gap.reason.is_loss]
+        ticks = [gap.start_tick for _, gap in self._iterate_gaps(slot, stream, tick) if not gap.reason.is_loss]
         if (rebuild := self._store.mirror.get_view(ARCHIVE_REBUILD).get()) is not None:
             ticks.append(rebuild.get_examined_tick(slot, stream))
         return max(tick, min(ticks, default=MAX_TICK))
 
-    def find_next_loss(self, slot: SlotId, stream: Stream, tick: Tick) -> Gap | None:
-        """Return the log's first `storage_lost` range that ends after `tick`."""
-        return min((gap for gap in self._iterate_gaps(slot, stream, tick) if gap.reason.is_loss), default=None)
+    def find_next_loss(self, slot: SlotId, stream: Stream, tick: Tick, has_file: bool = False) -> Gap | None:
+        """Return the log's first `storage_lost` range that ends after `tick`.
 
-    def _iterate_gaps(self, slot: SlotId, stream: Stream, tick: Tick) -> Iterator[Gap]:
-        for loss in self._view.values.values():
+        With `has_file`, a stored file holds `tick`. That disproves an unlisted loss, which says only that no file does.
+        """
+        gaps = (gap for is_unlisted, gap in self._iterate_gaps(slot, stream, tick) if not (has_file and is_unlisted))
+        return min((gap for gap in gaps if gap.reason.is_loss), default=None)
+
+    def has_unlisted_loss(self, slot: SlotId, stream: Stream, tick: Tick) -> bool:
+        """After the file of `tick` has returned, this is True until the losses that the file lists are indexed."""
+        return any(
+            is_unlisted and gap.start_tick <= tick for is_unlisted, gap in self._iterate_gaps(slot, stream, tick)
+        )
+
+    def _iterate_gaps(self, slot: SlotId, stream: Stream, tick: Tick) -> Iterator[tuple[bool, Gap]]:
+        """Yield each range of the log that ends after `tick`, preceded by whether its loss is unlisted."""
+        unlisted_key = ARCHIVE_LOSSES.build_key(UNLISTED_PREFIX)
+        for key, loss in self._view.values.items():
             for file_range in loss.ranges if loss.stream is stream else ():
                 if file_range.end_tick > tick and find_file_range([file_range], slot):
-                    yield Gap(file_range.start_tick, file_range.end_tick, loss.reason)
+                    yield key.startswith(unlisted_key), Gap(file_range.start_tick, file_range.end_tick, loss.reason)
 
     def choose_release_state(self, name: str) -> FileState:
         """A lost file is withdrawn, so that its ticks that are still underground are archived again, not trimmed."""

@@ -18,12 +18,12 @@ from runctl.controller.run.archive.catalogue import Catalogue
 from runctl.controller.run.archive.copies import CopyReconciler
 from runctl.controller.run.archive.disproved_losses import LossCanceller
 from runctl.controller.run.archive.duplicates import DuplicateRemover
-from runctl.controller.run.archive.losses import UNLISTED_PREFIX, ArchiveLossRecorder
+from runctl.controller.run.archive.losses import ArchiveLossRecorder
 from runctl.controller.run.archive.skipped_ticks import list_skipped_losses
 from runctl.controller.servers.membership import Membership
 from runctl.controller.span_history import KEYS_PER_TRANSACTION
 from runctl.controller.term_store import TermStore
-from runctl.etcd.archive_tables import ARCHIVE_REBUILD
+from runctl.etcd.archive_tables import ARCHIVE_REBUILD, UNLISTED_PREFIX
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.archive import (
     ArchiveFile,
