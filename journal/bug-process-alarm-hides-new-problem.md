@@ -7,11 +7,11 @@ text.
 
 **Cause:** An alarm grows only with its severity, slots or subjects, and the subjects were the replicas' names.
 
-**Fix:** The remedy that the process gives is a subject too. The cause is not: one with a changing figure could then be
+**Fix:** A new remedy from the process makes the alarm grow too. A new cause does not: one with a changing figure could then be
 neither acknowledged nor shelved. Each of the listener's problems has its own remedy. A tester of that fix found
 that only the first replica's remedy counted. The alarm now has each distinct remedy, with its replicas and its cause.
+The remedies were at first added to `subjects`, where the API listed them as if they were replicas. They now have their own field, `problem_keys`.
 
 **Test:** `tests/unit/controller/test_process_alarms.py`.
 
-**Cost:** Such an alarm that is raised during the upgrade is announced once more. The API's `subjects` lists the
-remedies after the replicas' names.
+**Cost:** Such an alarm that is raised during the upgrade is announced once more. A stored condition has one more optional field.

@@ -37,15 +37,18 @@ class Condition(Struct, frozen=True, kw_only=True, omit_defaults=True):
     slots: tuple[SlotId, ...] = ()
     # The names of whatever else it affects, such as servers. With `slots`, they are its scope.
     subjects: tuple[str, ...] = ()
+    # Identifies each problem that it combines, if their subjects can be the same. A new one makes its alarm grow.
+    problem_keys: tuple[str, ...] = ()
     # Its alarm does not clear until it is acknowledged.
     is_latched: bool = False
     # In the alarm of a failure in a rack: the losses of redundancy that `health` and `cause` include.
     consequences: tuple["Condition", ...] = ()
 
     def exceeds_condition(self, other: "Condition") -> bool:
-        """Return whether this is more severe than `other`, or affects something that `other` does not."""
+        """Return whether this is more severe than `other`, or has a slot, subject or problem that `other` lacks."""
         is_covered = set(self.slots).issubset(other.slots) and set(self.subjects).issubset(other.subjects)
-        return self.health.level > other.health.level or not is_covered
+        has_new_problem = not set(self.problem_keys).issubset(other.problem_keys)
+        return self.health.level > other.health.level or not is_covered or has_new_problem
 
     def affects_partition(self, partition: PartitionSpec) -> bool:
         return self.modules is None or any(module in partition.modules for module in self.modules)

@@ -47,3 +47,8 @@ def test_new_problem_of_a_second_replica_is_announced_with_its_cause():
     assert advance_alarm(replace(alarm, acknowledged_by="admin"), condition, 1, False).get_state(1) == "active"
     assert condition.cause == "process dqm-0: 1 topic is skipped; process dqm-1: the feed is silent"
     assert condition.remedy == "name the topics; check the link"
+
+
+def test_subjects_are_only_the_replicas():
+    condition = build_condition(("1 topic is skipped", "name the topics"), ("the feed is silent", "check the link"))
+    assert condition.subjects == ("dqm-0", "dqm-1")

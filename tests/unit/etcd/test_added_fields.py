@@ -11,7 +11,7 @@ from runctl.agent.cache import FILE_NAME
 from runctl.api_server.commands import _decode_result
 from runctl.capacity.tables import RATES
 from runctl.etcd.keys import DIRECTIVES, LOANS, SLOTS
-from runctl.etcd.shift_tables import COMMANDS
+from runctl.etcd.shift_tables import ALARMS, COMMANDS
 from runctl.model.identifiers import Address
 from runctl.model.ticks import to_ticks
 from runctl.runs.tables import ALERTS, CONTROL, RUNS, build_alert_key
@@ -73,3 +73,8 @@ def test_lease_reserves_epochs_only_if_it_says_so():
     record = read_sample_record("reserved_epochs.json", SLOTS, SLOTS.build_key(1))
     assert [lease.epochs for lease in record.leases] == [range(2, 3), range(7, 11)]
     assert record.list_retired_epochs() == [(0, 2), (3, 7)]
+
+
+def test_alarm_keeps_problem_keys():
+    alarm = read_sample_record("process_alarm.json", ALARMS, ALARMS.build_key("process_alarm/gcn"))
+    assert (alarm.condition.subjects, alarm.condition.problem_keys) == (("gcn-0",), ("check the link",))

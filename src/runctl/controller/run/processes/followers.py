@@ -261,8 +261,9 @@ class FollowerMonitor:
                     for remedy, cause in causes_by_remedy.items()
                 ),
                 remedy="; ".join(remedies) or f"read its output with `runctl logs {names[0]}`",
+                subjects=tuple(names),
                 # Another remedy means another problem, so the alarm grows. A cause may only have a changing figure.
-                subjects=(*names, *remedies),
+                problem_keys=tuple(remedies),
             )
 
     async def _delete_undeclared_records(self) -> None:
