@@ -15,6 +15,9 @@ it, in the transaction that adds the replacements which it had kept out. It stay
 A recovery also listed such a file if its replacements had been released, because the release might have been that of a duplicate, with the older file kept on purpose.
 The release record now says so (`was_duplicate`), and any other release of a newer file counts as a replacement. Records of 0.3.0 do not say, so for them the file is still listed.
 
+That stays open, as an expected failure. After a release by 0.3.0, the disks are the same whether the older file was withdrawn or was kept on purpose. Only the lost
+catalogue knew which. To list a withdrawn file offers released fragments again, and `release` removes it. To omit a file that was kept would hide its data.
+
 **Test.** `tests/unit/controller/test_archive_recovery_order.py`.
 
 **Without the fix.** The test fails if unknown files are catalogued oldest first, and if missing inventories are not awaited. The later removal of

@@ -14,6 +14,7 @@ from tests.support.storage_node import run_in_loop
 from tests.unit.controller.test_archive_copies import Surface, build_file
 from tests.unit.controller.test_archive_history import connect_archivers, publish_file
 from tests.unit.controller.test_archive_recovery import add_copies, start_recovery
+from tests.unit.controller.test_damaged_release_records import encode_without_checksum
 
 WITHDRAWN_FILE = build_file("run000001_raw_0001-000001.hdf5", 0, 60)
 REPLACEMENTS = [
@@ -76,6 +77,24 @@ async def test_recovery_lists_an_older_file_only_if_the_release_has_kept_it(tmp_
         await recovery.reconcile_catalogue()
         assert await surface.read_stored_files() == ([WITHDRAWN_FILE] if was_duplicate else [])
     assert not any(view.delete_names for view in surface.views)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a release record of 0.3.0 does not say whether its file was a duplicate"
+)
+@run_in_loop
+async def test_recovery_does_not_list_a_file_whose_replacements_were_released_by_0_3_0(tmp_path):
+    surface = Surface()
+    connect_archivers(surface, tmp_path)
+    for name in "ab":
+        (tmp_path / name / RELEASE_LOG_NAME).write_bytes(b"".join(map(encode_without_checksum, REPLACEMENTS)))
+    recovery = await start_recovery(surface)
+    await recovery._releases.read_logs()
+    if len(recovery._releases.list_verified_files()) != len(REPLACEMENTS):
+        pytest.fail("the release records were not read")
+    add_copies(surface, WITHDRAWN_FILE)
+    await recovery.reconcile_catalogue()
+    assert await surface.read_stored_files() == []
 
 
 @pytest.mark.parametrize("is_older_file_listed", [False, True])
