@@ -6,10 +6,13 @@ import time
 
 import pytest
 
+from runctl.api.schemas.data import LogPosition
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.model.blocks import LogRange, iterate_records
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import MAX_TICK
+from tests.cluster.store.test_archive_recovery import list_targets, wait_for_new_epochs
+from tests.cluster.store.test_older_store import read_epochs, repeat_until_accepted
 from tests.support.declared_processes import declare_processes
 from tests.support.waiting import wait_until
 
@@ -89,3 +92,17 @@ def test_removed_slot_with_one_stream_serves_a_follower_of_the_other(start_clust
     remove_last_slot(cluster)
     request = FollowRequest(stream="reduced", unread={REMOVED_SLOT: [(run.start_tick, MAX_TICK)]}, wait_s=1)
     wait_until(lambda: any(block.gap_reason is None for block in cluster.client.read_unread_ranges(request)))
+
+
+def test_removed_slot_keeps_its_only_stream_when_etcd_is_lost(start_cluster):
+    cluster = start_cluster(overrides={"processes": [], "modules.m2.frontends.0.streams": ["raw"]})
+    client, config = cluster.client, cluster.read_config()
+    client.start_run(duration_s=1, rolls_over=False)
+    wait_until(lambda: client.get_run(1).state == "stopped")
+    remove_last_slot(cluster)
+    epochs = read_epochs(cluster)
+    cluster.inject_fault("wipe-disk", *list_targets(cluster, NodeKind.ETCD))
+    wait_for_new_epochs(cluster, epochs)
+    position = wait_until(lambda: client.get(f"/slots/{REMOVED_SLOT}/position", LogPosition, {"stream": "reduced"}))
+    assert position.stream == "raw"
+    repeat_until_accepted(lambda: client.apply_config(json.dumps(config)))

@@ -174,7 +174,7 @@ class CellRecovery:
     async def _recover_slots(self) -> None:
         deadline = asyncio.get_running_loop().time() + ABSENT_STORAGE_TIMEOUT_S
         runs, dumps = await self._read_recent_captures()
-        removed_slots = [slot.slot for slot in self._list_removed_slots([*runs, *dumps])]
+        removed_slots = {slot.slot: slot for slot in self._list_removed_slots([*runs, *dumps])}
         while not await self._retire_leases(deadline, removed_slots):
             await asyncio.sleep(STORE_RETRY_INTERVAL_S)
         await self._restore_losses()
@@ -226,7 +226,7 @@ class CellRecovery:
         absent_racks = {member.node.server.rack for member in self._list_absent_members(nodes)}
         return bool(nodes) and len(absent_racks) < self._membership.spec.replica_count
 
-    async def _retire_leases(self, deadline: float, removed_slots: list[SlotId]) -> bool:
+    async def _retire_leases(self, deadline: float, removed_slots: dict[SlotId, SlotSpec]) -> bool:
         """Writers save under their old leases until this has succeeded and the reconcilers start."""
         spec, slots, seen = self._membership.spec, self._table, self._detector.state
         if asyncio.get_running_loop().time() < deadline and self._list_absent_members(self._list_serving_nodes()):
@@ -245,7 +245,9 @@ class CellRecovery:
         for slot, epoch in sorted(epochs.items()):
             record = slots.get_record(slot)
             version = record.version + version_deficit // len(epochs) + SKIPPED_VERSION_COUNT
-            streams = spec.slots_by_id[slot].streams if slot in spec.slots_by_id else tuple(Stream)
+            # A slot's streams never change. Only for one that nothing describes must both be assumed.
+            slot_spec = spec.slots_by_id.get(slot) or removed_slots.get(slot)
+            streams = slot_spec.streams if slot_spec else tuple(record.logs or Stream)
             logs = dict.fromkeys(streams, LogState()) | record.logs
             record = build_recovered_record(replace(record, version=version, last_epoch=epoch), spec)
             # The archive may show a forgotten epoch that is higher than those of the stored ticks after it.
