@@ -18,6 +18,7 @@ from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
+from runctl.protocol.runs import GetLogProgress
 from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.tables import DUMPS, REBUILD, RUNS
 from tests.simulation import scenario
@@ -98,6 +99,48 @@ def test_recovery_that_ignores_the_inventories_is_caught(monkeypatch):
     assert any(
         "P1" in (failure := scenario.run_seed(seed, is_tolerated=True).failure) or "P2" in failure for seed in range(5)
     )
+
+
+async def play_delayed_fence(cluster, oracle, _faults, _is_tolerated):
+    operator, is_fence_allowed, fence_node = Operator(cluster), asyncio.Event(), FenceSender._fence_node
+
+    async def fence_node_later(*arguments):
+        await is_fence_allowed.wait()
+        await fence_node(*arguments)
+
+    async def collect_fence_flags():
+        [progress] = await operator.controller.cells.call_all_cells(GetLogProgress(0))
+        return {log.awaits_fence for log in progress.logs}
+
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
+    snapshot = cluster.store.take_snapshot()
+    await operator.start_run()
+    await asyncio.sleep(1)
+    await scenario.settle_runs(cluster, operator)
+    assert await collect_fence_flags() == {False}
+
+    epochs, storage_node = read_epochs(cluster), cluster.list_names(NodeKind.STORAGE)[0]
+    cluster.kill_node(storage_node)
+    with patch.object(FenceSender, "_fence_node", fence_node_later):
+        roll_back_store(cluster, oracle, snapshot)
+        async with asyncio.timeout(scenario.SETTLE_TIMEOUT_S):
+            while min(read_epochs(cluster)) < max(epochs) + 100:
+                await asyncio.sleep(0.1)
+        assert await collect_fence_flags() == {True}
+        is_fence_allowed.set()
+    async with asyncio.timeout(scenario.SETTLE_TIMEOUT_S):
+        while await collect_fence_flags() != {False}:
+            await asyncio.sleep(0.1)
+    assert cluster.read_table(REBUILD), "the absent storage node has not delayed the rebuild"
+    cluster.start_node(storage_node)
+    await scenario.wait_until_repaired(cluster, oracle)
+
+
+def test_rebuilt_log_awaits_the_fence_but_not_an_absent_storage_node(monkeypatch):
+    monkeypatch.setattr(scenario, "play_scenario", play_delayed_fence)
+    result = scenario.run_seed(0, is_tolerated=True)
+    assert not result.failure, result.failure
 
 
 async def play_blackout_after_stop(cluster, oracle, _faults, _is_tolerated, *, are_agents_killed):

@@ -23,7 +23,7 @@ from runctl.model.leases import LogState
 from runctl.model.run_state_cache import RecordT
 from runctl.model.slot_ranges import SlotRanges, expand_slots
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK
+from runctl.model.ticks import MAX_TICK, MIN_TICK
 from runctl.protocol.runs import GetLogProgress, LogProgress
 from runctl.runs.accounting import CaptureSnapshot
 from runctl.runs.coverage import get_group_slots
@@ -112,7 +112,9 @@ async def _read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) 
     rebuild_tick = MAX_TICK if rebuild.value is None else REBUILD.decode(rebuild.value)
     undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
     # The present comes first. Otherwise the ticks that one cell saves during the wait for another would be `pending`.
-    present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
+    if (present_tick := context.clock.get_present_tick()) is None:
+        # After a rollback, the highest saved tick can precede a stopped run, whose ticks would count as future ones.
+        present_tick = max(await fetch_present_tick(context) or MIN_TICK, get_mirrored_control(context).last_tick)
     progress = await _fetch_progress(context, undecided) if undecided else []
     loss_cache = context.get_service(LossCache)
     _, (archive_entries, _) = await asyncio.gather(

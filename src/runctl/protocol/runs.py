@@ -56,6 +56,8 @@ class LogProgress(Struct, array_like=True, gc=False):
     skipped: list[Gap]
     # If False, the `pending` ranges and the ticks from `saved_tick` on may be saved already.
     is_current: bool = True
+    # The log is being rebuilt, and no fence has shown yet which trims the older store has forgotten.
+    awaits_fence: bool = False
 
 
 class LogProgressList(Message):

@@ -70,12 +70,18 @@ class CaptureSnapshot:
                     for gap in compute_gaps(coverage, gaps, (), MAX_TICK, MAX_TICK):
                         yield LogGap(slot, stream, gap)
             return
+        # All ticks of a settled record have passed, even if `present_tick` is only a lower bound.
+        end_tick = record.stop_tick if record.is_settled else self.present_tick
         for slot, stream, coverage in iterate_logs(record):
+            log = self._progress.get((slot, stream))
             # No progress is listed for a removed slot, all of whose requested ticks are saved unless it is rebuilt.
-            log = self._progress.get((slot, stream)) or LogProgress(slot, stream, self._rebuild_tick, [])
+            # A writer can still report the ticks of a settled record, although they have been trimmed and lost since.
+            if log is None or (record.is_settled and log.awaits_fence):
+                log = LogProgress(slot, stream, self._rebuild_tick, [])
             log_losses = losses.get((slot, stream), ())
-            for gap in compute_gaps(coverage, log_losses, log.skipped, log.saved_tick, self.present_tick):
-                is_unknown = gap.reason is GapReason.PENDING and not log.is_current
+            for gap in compute_gaps(coverage, log_losses, log.skipped, log.saved_tick, end_tick):
+                # The ticks of a settled record wait for the rebuild, and not for a writer's report.
+                is_unknown = gap.reason is GapReason.PENDING and not log.is_current and not record.is_settled
                 yield LogGap(slot, stream, replace(gap, reason=GapReason.UNKNOWN) if is_unknown else gap)
 
 

@@ -89,14 +89,8 @@ def test_rollback_confuses_no_released_stored_and_lost_run(cluster, are_files_de
     cluster.inject_fault("power-loss", "site/surface")
     cluster.inject_fault("rollback-disk", *etcd_targets)
     wait_for_new_epochs(cluster, epochs)
-
-    def is_second_run_pending():
-        """Until a fence finds the trim, the writers' reports can still show that they have saved the run."""
-        run = repeat_until_accepted(lambda: client.get_run(2))
-        assert (run.stop_tick, run.lost_ticks) == (stop_tick, 0)
-        return run.pending_ticks
-
-    wait_until(is_second_run_pending, 10)
+    run = repeat_until_accepted(lambda: client.get_run(2))
+    assert run.pending_ticks and (run.stop_tick, run.lost_ticks) == (stop_tick, 0)
 
     def is_verification_refused():
         with pytest.raises(UnavailableError) as error:

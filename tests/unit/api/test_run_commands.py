@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, TooLargeError
 from runctl.etcd.keys import SLOTS
 from runctl.etcd.store import Entry, Transaction
+from runctl.frontend.clock import DetectorClock
 from runctl.model.control import ControlRecord, PartitionRecord, PartitionState, RunState
 from runctl.model.health import Condition, Health
 from runctl.model.leases import LogState, SlotRecord
@@ -119,3 +120,13 @@ def test_repeated_start_needs_no_writer_once_its_run_is_settled(api):
     api.run_coroutine(api.store.commit(Transaction({}, {CONTROL.prefix: CONTROL.encode(settled)})))
     api.held_slots.remove(3)
     assert api.client.start_run(request_id="start", wait=False) == first
+
+
+def test_stopped_run_is_pending_after_a_rollback_without_the_detector_time(api, monkeypatch):
+    store_configured_partition(api)
+    api.client.start_run(wait=False)
+    api.client.next_run(wait=False)
+    logs = [LogProgress(slot.slot, stream, 1, []) for slot in api.spec.slots for stream in slot.streams]
+    api.router.add(GetLogProgress, lambda *_: LogProgressList(None, logs))
+    monkeypatch.setattr(DetectorClock, "get_present_tick", lambda _: None)
+    assert api.client.get_run(1).pending_ticks > 0

@@ -1,6 +1,7 @@
 """Gap listings, completeness reports and uptime."""
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api_server.run_views import build_dump_info, build_run_info
 from runctl.model.gaps import Gap, GapReason
@@ -51,6 +52,19 @@ def test_ticks_of_a_removed_slot_are_pending_while_the_logs_are_rebuilt(scenario
     scenario.start_run(100)
     snapshot = CaptureSnapshot([], [], to_ticks(110), rebuild_tick=to_ticks(104))
     assert describe_gaps(list_record_gaps(scenario.get_run(1), snapshot))[0] == (0, "reduced", 104, 110, "pending")
+
+
+@pytest.mark.parametrize(
+    ("present_s", "saved_s", "is_current", "awaits_fence"),
+    [(120, 120, True, True), (50, 50, True, False), (120, 50, False, False)],
+    ids=["reported_before_the_fence", "without_detector_time", "without_a_report"],
+)
+def test_settled_run_is_pending_until_the_rebuild_has_found_it(scenario, present_s, saved_s, is_current, awaits_fence):
+    scenario.start_run(100)
+    run = replace(scenario.get_run(1), stop_tick=to_ticks(110), is_settled=True)
+    progress = [LogProgress(slot, Stream.REDUCED, to_ticks(saved_s), [], is_current, awaits_fence) for slot in (0, 1)]
+    snapshot = CaptureSnapshot([], progress, to_ticks(present_s), rebuild_tick=to_ticks(40))
+    assert describe_gaps(snapshot.iterate_missing(run)) == [(slot, "reduced", 100, 110, "pending") for slot in (0, 1)]
 
 
 def test_pause_after_the_read_of_a_record_is_no_loss(scenario):

@@ -1,10 +1,12 @@
 """Queries about slots and logs. Each slot is one item of the work queue, so no client delays a failover."""
 
 import asyncio
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 from runctl.controller.cell.lag import LagEstimator
+from runctl.controller.cell.slots.log_facts import is_rebuilding
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Member, Membership
@@ -51,6 +53,7 @@ class SlotQueries:
     _progress: ProgressTable
     _clock: DetectorClock
     _lag: LagEstimator
+    _may_rebuild_logs: Callable[[], bool]
 
     def __post_init__(self) -> None:
         self._get_time = asyncio.get_running_loop().time
@@ -181,4 +184,6 @@ class SlotQueries:
         holes += self._table.get_log_state(slot, stream).skipped
         pending = [Gap(*hole, GapReason.PENDING) for hole in holes if hole[1] > start_tick]
         may_be_saved = bool(pending) and not self._lag.has_heard_all_writers(slot)
-        return LogProgress(slot, stream, saved_tick, pending, is_current=self._lag.is_known(slot) and not may_be_saved)
+        is_current = self._lag.is_known(slot) and not may_be_saved
+        is_unexamined = is_rebuilding(self._table.get_record(slot)) and slot not in self._table.examined_slots
+        return LogProgress(slot, stream, saved_tick, pending, is_current, is_unexamined or self._may_rebuild_logs())

@@ -95,6 +95,10 @@ class CellRecovery:
         self._node_returned = Signal()
         self._membership.change_listeners.append(self._observe_member)
 
+    def may_rebuild_logs(self) -> bool:
+        """Return whether a recovery may have yet to retire the leases of this cell's slots."""
+        return self._is_in_progress or self._orders.get(self._cell) is not None
+
     async def recover_if_rolled_back(self, activate: Callable[[], None]) -> None:
         """Return at once after an ordinary failover. Otherwise `activate` makes the controller claim its term."""
         self._evidence = await self._detector.confirm_regression() or self._get_stored_evidence()

@@ -100,7 +100,7 @@ class CellTerm(ActiveTerm):
             self._list_conditions,
             self._list_drain_blockers,
         )
-        SlotQueries(membership, slots, progress, clock, lag).add_handlers(self.router)
+        SlotQueries(membership, slots, progress, clock, lag, self._recovery.may_rebuild_logs).add_handlers(self.router)
         self.router.add(ReportProgress, progress.handle_report)
         self._condition_sources += [
             SlotHealth(store, membership, progress, requests, clock, outcomes).list_conditions,

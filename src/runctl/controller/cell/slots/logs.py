@@ -238,6 +238,8 @@ class LogReconciler:
         decision = decide_slot(record, logs, answers, lost_nodes, self._membership.spec.replica_count)
         for stream in list(decision.losses) if is_rebuilding(record) else ():
             self._trim_unexplained_losses(record, stream, logs[stream], decision)
+        if is_rebuilding(record) and answers and not decision.trimmed_ticks:
+            table.examined_slots.add(slot)
         self._start_fence_or_copies(decision)
         # The fence's answers will need a commit in a few milliseconds, which includes the reported extents too.
         expects_answer = self._fences.is_awaiting_answer(slot, self._membership.timing.progress_interval_s)

@@ -52,6 +52,8 @@ class SlotTable:
         self.due_slots: set[SlotId] = set()
         # Their lease changes wait for a commit in flight, and go before the next commit of their logs.
         self.reserved_slots: set[SlotId] = set()
+        # The slots that are being rebuilt, and for which etcd has all the trims that their fences have found.
+        self.examined_slots: set[SlotId] = set()
         # Each entry causes one commit, when all its ticks are saved or can be decided as gaps.
         self.awaited_ranges: dict[SlotId, list[AwaitedRanges]] = {}
         # Each is called with a log when a reader has asked for ticks in one of its holes.
