@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError
+from runctl.api.schemas.store import RenumberedRecord, RestoreResult
 from runctl.api_server.run_tags import find_untagged_runs
 from runctl.config.changes import list_unsafe_changes
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD, CATALOGUE, RESTORED_OFFSITE_COPIES
@@ -37,6 +38,7 @@ from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.coverage import iterate_logs
 from runctl.runs.live_time_records import LIVE_TIME
+from runctl.runs.renumbering import choose_new_numbers, renumber_records
 from runctl.runs.restoration import (
     RESTORE_EVIDENCE,
     SKIPPED_NUMBER_COUNT,
@@ -92,7 +94,7 @@ def explain_incompatible_spec(running: ClusterSpec, restored: ClusterSpec) -> st
 
 class RestorePlan(NamedTuple):
     transaction: Transaction
-    restored_key_count: int
+    result: RestoreResult
 
 
 async def plan_restore(
@@ -107,6 +109,16 @@ async def plan_restore(
             f"the backup's configuration does not fit this installation: {cause}; "
             "use `runctl apply -f FILE` with this installation's file, and then restore again"
         )
+    stored_control = CONTROL.decode(value) if (value := stored[CONTROL.prefix].value) else None
+    control = stored_control or ControlRecord()
+    if CONTROL.prefix in records:
+        control = _merge_control(records[CONTROL.prefix][1], stored_control)
+    new_numbers = await choose_new_numbers(store, records, stored, control)
+    renumbered = [_describe_renumbering(records[key][1], number) for key, number in new_numbers.items()]
+    if new_numbers:
+        control = _reserve_numbers(control, renumbered)
+        records = {**renumber_records(records, new_numbers), CONTROL.prefix: (CONTROL, control)}
+        stored |= {entry.key: entry for entry in (await store.get_keys(sorted(records.keys() - stored.keys()))).entries}
     opposite_tags = await _read_opposite_tags(store, records)
     removed_tag_keys: set[str] = set()
     if any(table is RUN_TAGS and stored[key].value is None for key, (table, _) in records.items()):
@@ -132,7 +144,7 @@ async def plan_restore(
     for key, (table, record) in records.items():
         current = None if (value := stored[key].value) is None else table.decode(value)
         if table is CONTROL:
-            record = _merge_control(record, current)
+            record = control
         elif table is TOKENS:
             record = record | (current or {}) | {digest: token for digest, token in record.items() if token.revoked_by}
         elif table in (RUNS, DUMPS):
@@ -146,7 +158,6 @@ async def plan_restore(
             puts[key] = table.encode(record)
     key_count = len(puts)
     if restored_records:
-        control = CONTROL.decode(puts.get(CONTROL.prefix) or stored[CONTROL.prefix].value or b"{}")
         puts |= _plan_recovery(restored_records, control, trimmed_ticks, stored[REBUILD.prefix])
         if running_spec.list_nodes(NodeKind.ARCHIVER):
             puts |= _plan_archive_rebuild(restored_records, trimmed_ticks, stored[ARCHIVE_REBUILD.prefix])
@@ -157,7 +168,22 @@ async def plan_restore(
     # The run controller then checks again whether an archive file disproves a loss.
     if restored_records or has_missing_losses:
         puts |= build_registry_version_put()
-    return RestorePlan(Transaction(compares, puts), key_count)
+    return RestorePlan(Transaction(compares, puts), RestoreResult(restored_key_count=key_count, renumbered=renumbered))
+
+
+def _describe_renumbering(record: CaptureRecord, number: int) -> RenumberedRecord:
+    return RenumberedRecord(
+        kind="run" if isinstance(record, RunRecord) else "dump", backup_number=record.number, number=number
+    )
+
+
+def _reserve_numbers(control: ControlRecord, renumbered: list[RenumberedRecord]) -> ControlRecord:
+    raised = replace(
+        control,
+        last_run_number=max([control.last_run_number, *(item.number for item in renumbered if item.kind == "run")]),
+        last_dump_number=max([control.last_dump_number, *(item.number for item in renumbered if item.kind == "dump")]),
+    )
+    return control if raised == control else replace(raised, schedule_version=control.schedule_version + 1)
 
 
 async def _read_opposite_tags(store: Store, records: Mapping[str, tuple[Table[Any], Any]]) -> dict[str, Entry]:

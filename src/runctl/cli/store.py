@@ -43,6 +43,8 @@ def restore_store(
     """Add the records of a backup that the store lacks. Newer records are kept, and capture goes on."""
     result = create_client().restore_store(file, dry_run=dry_run)
     verb = "Would restore" if dry_run else "Restored"
-    print_result(
-        result, f"{verb} {format_count(result.restored_key_count, 'key')}. Records that the store already has are kept."
-    )
+    lines = [f"{verb} {format_count(result.restored_key_count, 'key')}. Records that the store already has are kept."]
+    for item in result.renumbered:
+        outcome = "would be listed under another number" if dry_run else f"is {item.kind} {item.number}"
+        lines.append(f"The store has a different {item.kind} {item.backup_number}, so that of the backup {outcome}.")
+    print_result(result, "\n".join(lines))

@@ -10,6 +10,7 @@ from runctl.api.schemas.store import (
     MAX_RESTORED_KEY_COUNT,
     BackupInfo,
     RecoverStoreRequest,
+    RenumberedRecord,
     RestoreRequest,
     RestoreResult,
     StoreMember,
@@ -53,9 +54,10 @@ class StoreMethods(ClientBase):
         except (OSError, ValueError, UnsupportedFormatError) as error:
             raise BadInputError(str(error)) from error
 
-        def send_pages(is_dry_run: bool) -> RestoreResult:
+        def send_pages(is_dry_run: bool, conflicts: Sequence[RenumberedRecord]) -> RestoreResult:
             key_count = 0
-            for page in _split_pages(values):
+            renumbered: dict[tuple[str, int], RenumberedRecord] = {}
+            for page in _split_pages(values, conflicts):
                 body = RestoreRequest(
                     format_version=backup.format_version,
                     cluster=backup.cluster,
@@ -65,33 +67,46 @@ class StoreMethods(ClientBase):
                 )
                 applied_part = "the restore is partly applied and safe to repeat"
                 with translate_late_refusals(applied_part) if key_count and not is_dry_run else nullcontext():
-                    key_count += self.post("/store/restore", RestoreResult, body, is_idempotent=True).restored_key_count
-            return RestoreResult(restored_key_count=key_count)
+                    result = self.post("/store/restore", RestoreResult, body, is_idempotent=True)
+                key_count += result.restored_key_count
+                renumbered |= {(item.kind, item.backup_number): item for item in result.renumbered}
+            return RestoreResult(restored_key_count=key_count, renumbered=list(renumbered.values()))
 
         # The first pass has every page validated before any is written.
-        result = send_pages(True)
-        return result if dry_run else send_pages(False)
+        result = send_pages(True, ())
+        return result if dry_run else send_pages(False, result.renumbered)
 
 
-def _split_pages(values: dict[str, str]) -> Iterator[dict[str, str]]:
+def _split_pages(values: dict[str, str], conflicts: Sequence[RenumberedRecord]) -> Iterator[dict[str, str]]:
     """A restore can end after any page, so the counters come first, and runs and dumps follow their losses and tags.
 
-    The generations precede their files, because they can make the store renumber its own.
+    The generations precede their files, because they can make the store renumber its own. The API server renumbers each
+    page by itself, so a page that refers to a run or dump in `conflicts` also has that record.
     """
-    from runctl.etcd.shift_tables import CONFIGS
+    from runctl.etcd.shift_tables import CONFIGS, RUN_TAGS
+    from runctl.runs.renumbering import list_referenced_keys
     from runctl.runs.tables import DUMPS, RUNS
 
-    def rank_key(key: str) -> tuple[bool, bool, bool, str]:
-        is_record = key.startswith((RUNS.prefix, DUMPS.prefix))
-        return not key.startswith(STATE_PREFIX), not key.startswith(CONFIGS.prefix), is_record, key
+    conflict_keys = {(RUNS if item.kind == "run" else DUMPS).build_key(item.backup_number) for item in conflicts}
+    required_keys: dict[str, set[str]] = {}
+    if conflict_keys:
+        required_keys = {key: conflict_keys & {*list_referenced_keys(key, value)} for key, value in values.items()}
+
+    def rank_key(key: str) -> tuple[bool, bool, bool, bool, str]:
+        has_record = key.startswith((RUNS.prefix, DUMPS.prefix)) or bool(required_keys.get(key))
+        follows_tags = has_record and not key.startswith(RUN_TAGS.prefix)
+        return not key.startswith(STATE_PREFIX), not key.startswith(CONFIGS.prefix), has_record, follows_tags, key
 
     page: dict[str, str] = {}
     page_bytes = 0
     for key in sorted(values, key=rank_key):
-        byte_count = len((key + values[key]).encode())
-        if len(page) == MAX_RESTORED_KEY_COUNT or page_bytes + byte_count > MAX_RESTORED_BYTES:
+        entries = {entry_key: values[entry_key] for entry_key in (key, *sorted(required_keys.get(key, ())))}
+        byte_counts = {entry_key: len((entry_key + value).encode()) for entry_key, value in entries.items()}
+        added_keys = entries.keys() - page.keys()
+        added_bytes = sum(byte_counts[added_key] for added_key in added_keys)
+        if len(page) + len(added_keys) > MAX_RESTORED_KEY_COUNT or page_bytes + added_bytes > MAX_RESTORED_BYTES:
             yield page
-            page, page_bytes = {}, 0
-        page[key] = values[key]
-        page_bytes += byte_count
+            page, page_bytes, added_bytes = {}, 0, sum(byte_counts.values())
+        page |= entries
+        page_bytes += added_bytes
     yield page

@@ -2,6 +2,7 @@
 
 from unittest.mock import AsyncMock, patch
 
+import pytest
 from msgspec.structs import replace
 
 from runctl.controller.run.archive.requests import ReleaseService
@@ -9,8 +10,11 @@ from runctl.etcd.store import Transaction
 from runctl.model.control import DumpRecord, SlotGroup
 from runctl.model.identifiers import Stream
 from runctl.protocol.archive import CopyState, FileSelection, ReleaseArchiveFiles
-from runctl.runs.tables import DUMPS
+from runctl.runs.tables import DUMPS, RUNS
+from runctl.transport.errors import RefusedError
 from tests.support.storage_node import run_in_loop
+from tests.unit.api.test_restored_history import build_run
+from tests.unit.api.test_restored_numbers import build_dump
 from tests.unit.controller.test_archive_copies import FILE, Surface
 
 
@@ -26,5 +30,35 @@ async def test_release_of_a_drill_keeps_a_file_that_names_a_run_without_a_record
     await surface.report_copies(file, CopyState.PUBLISHED, CopyState.PUBLISHED)
     with patch.object(ReleaseService, "_check_archived", AsyncMock()):
         request = ReleaseArchiveFiles(FileSelection(dump_numbers=(1,)), "admin", "only a drill")
+        result = await surface.router.dispatch_message(None, request)
+    assert result.released == [] and "also holds run 1" in result.kept[file.name]
+
+
+async def add_file_and_reused_numbers(surface, file, *records):
+    """The store has run 1 and drill 1 of a new installation, which began after `file` had ended."""
+    groups, start_tick = (SlotGroup("m1", (Stream.RAW,), "0"),), file.end_tick + 1000
+    run = replace(build_run(1), start_tick=start_tick, stop_tick=start_tick + 100, slot_groups=groups)
+    puts = {RUNS.build_key(1): RUNS.encode(run)}
+    for drill in (build_dump(1, start_tick, is_drill=True), *records):
+        puts[DUMPS.build_key(drill.number)] = DUMPS.encode(replace(drill, slot_groups=groups))
+    await surface.store.commit(Transaction({}, puts))
+    await surface.catalogue.load_files()
+    await surface.report_copies(file, CopyState.PUBLISHED, CopyState.PUBLISHED)
+
+
+@run_in_loop
+async def test_drill_with_the_same_number_does_not_end_the_protection_of_a_dump_file():
+    surface, file = Surface(), replace(FILE, dump_numbers=(1,))
+    await add_file_and_reused_numbers(surface, file)
+    with pytest.raises(RefusedError, match="no off-site copy"):
+        await surface.router.dispatch_message(None, ReleaseArchiveFiles(FileSelection((file.name,)), "admin", "drill"))
+
+
+@run_in_loop
+async def test_selecting_another_run_with_the_same_number_does_not_release_a_shared_file():
+    surface, file = Surface(), replace(FILE, run_numbers=(1,), dump_numbers=(2,))
+    await add_file_and_reused_numbers(surface, file, build_dump(2, file.start_tick, is_drill=True))
+    with patch.object(ReleaseService, "_check_archived", AsyncMock()):
+        request = ReleaseArchiveFiles(FileSelection(run_numbers=(1,), dump_numbers=(2,)), "admin", "only tests")
         result = await surface.router.dispatch_message(None, request)
     assert result.released == [] and "also holds run 1" in result.kept[file.name]

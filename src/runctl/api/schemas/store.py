@@ -1,6 +1,6 @@
 """The etcd members, and the restoration of backups."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from pydantic import Field
 
@@ -33,8 +33,18 @@ class RestoreRequest(RequestModel):
     dry_run: bool = False
 
 
+class RenumberedRecord(ResponseModel):
+    """A run or dump of a backup, whose number the store uses for a different one."""
+
+    kind: Literal["run", "dump"]
+    backup_number: int
+    # A dry run reserves no number, so the restore can give a higher one.
+    number: int
+
+
 class RestoreResult(ResponseModel):
     restored_key_count: int
+    renumbered: list[RenumberedRecord] = []
 
 
 class BackupInfo(ResponseModel):

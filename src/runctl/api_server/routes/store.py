@@ -121,13 +121,13 @@ async def restore_keys(context: Context, principal: ConfirmedExpert, request: Re
                 continue
             message = "raised this installation's configuration generations above those of a backup"
             await context.record_event(principal.name, "generations_renumbered", message)
-        transaction, key_count = await plan_restore(context.store, records, request.tick, context.spec)
-        result = RestoreResult(restored_key_count=key_count)
+        transaction, result = await plan_restore(context.store, records, request.tick, context.spec)
         if request.dry_run or not transaction.puts:
             return result
         if (await guard.commit_verified(transaction)).outcome is Outcome.APPLIED:
-            await context.record_event(
-                principal.name, "store_restored", f"restored {format_count(key_count, 'key')} from a backup"
-            )
+            message = f"restored {format_count(result.restored_key_count, 'key')} from a backup"
+            if moves := [f"{item.kind} {item.backup_number} as {item.number}" for item in result.renumbered]:
+                message += f", with {format_names(moves)}"
+            await context.record_event(principal.name, "store_restored", message)
             return result
     raise OutcomeUnknownError(f"etcd did not confirm the restored keys in {MAX_ATTEMPT_COUNT} attempts")

@@ -103,7 +103,7 @@ class ReleaseService:
             for file in await self._select_files_to_change(request.selection, request.plan):
                 spans = list_overlapping_spans(file, self._history.spans)
                 reason = _describe_unselected_span(file, spans, request.selection)
-                if not reason and self._lacks_offsite_copy(file, spans):
+                if not reason and _lacks_offsite_copy(file, spans):
                     uncopied_names.append(file.name)
                 if reason := reason or self._describe_lookback_hold(file, query_tick):
                     result.kept[file.name] = reason
@@ -135,13 +135,6 @@ class ReleaseService:
                 suffix = f": {request.reason}{note}"
                 await self._commit_files(result.released, "files_released", request.operator, "released ", suffix)
             return result
-
-    def _lacks_offsite_copy(self, file: ArchiveFile, spans: list[Span]) -> bool:
-        """A dump without a record, as after the restore of an older backup, counts as real."""
-        has_real_dump = any(span.is_dump and not span.is_drill for span in spans) or any(
-            self._history.get_spans(DUMPS.build_key(number)) is None for number in file.dump_numbers
-        )
-        return has_real_dump and file.state is FileState.STORED and file.offsite_copy is None
 
     async def _check_archived(self, span: Span) -> None:
         """Refuse to release a run or dump to which files will still be added."""
@@ -175,13 +168,33 @@ class ReleaseService:
         return any(slot and slot.dump_stream is file.stream for slot in slots)
 
 
+def _list_unmatched_numbers(file: ArchiveFile, spans: list[Span]) -> list[tuple[str, int]]:
+    """Return the kind and number of each run and dump that `file` names, but that none of its `spans` belongs to.
+
+    A recovered store lacks the oldest records until a restore. A new installation uses their numbers again, so a record
+    with the same number describes the file only if it also overlaps the file.
+    """
+    matched = {("dump" if span.is_dump else "run", span.number) for span in spans}
+    named = [("run", number) for number in file.run_numbers] + [("dump", number) for number in file.dump_numbers]
+    return [record for record in named if record not in matched]
+
+
+def _lacks_offsite_copy(file: ArchiveFile, spans: list[Span]) -> bool:
+    """A dump without a matching record counts as real."""
+    has_real_dump = any(span.is_dump and not span.is_drill for span in spans) or any(
+        kind == "dump" for kind, _ in _list_unmatched_numbers(file, spans)
+    )
+    return has_real_dump and file.state is FileState.STORED and file.offsite_copy is None
+
+
 def _describe_unselected_span(file: ArchiveFile, spans: list[Span], selection: FileSelection) -> str:
-    """The file's own numbers count too, because a recovered store lacks the oldest records until a restore."""
-    records = [("dump" if span.is_dump else "run", span.number) for span in spans]
-    records += [("run", number) for number in file.run_numbers] + [("dump", number) for number in file.dump_numbers]
-    for kind, number in () if file.name in selection.names else records:
-        if number not in (selection.dump_numbers if kind == "dump" else selection.run_numbers):
-            return f"it also holds {kind} {number}; release both together, or release it by name"
+    if file.name in selection.names:
+        return ""
+    for span in spans:
+        if span.number not in (selection.dump_numbers if span.is_dump else selection.run_numbers):
+            return f"it also holds {_describe_span(span)}; release both together, or release it by name"
+    for kind, number in _list_unmatched_numbers(file, spans):
+        return f"it also holds {kind} {number}, whose record is missing or has another number; release it by name"
     return ""
 
 
