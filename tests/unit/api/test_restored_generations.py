@@ -1,11 +1,14 @@
 """A restore into an installation that has used the backup's configuration generations again."""
 
+import time
 import zlib
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from runctl.client import store as store_client
+from runctl.controller.run.agent_specs import AgentSpecs
 from runctl.etcd.backup import decode_backup, encode_backup
 from runctl.etcd.keys import SPEC
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
@@ -14,7 +17,7 @@ from runctl.model.control import ConfigChange, RunState
 from runctl.model.ticks import MAX_TICK, to_ticks
 from runctl.runs.tables import CONTROL, RUNS
 from tests.unit.api.test_restored_history import build_run, put_runs
-from tests.unit.api.test_store_backup import put_values, read_table
+from tests.unit.api.test_store_backup import erase_store, put_values, read_table
 
 
 def put_history(api, *texts, changes=()):
@@ -94,3 +97,15 @@ def test_restored_run_follows_its_generation_when_a_later_backup_moves_it(api, t
     api.client.restore_store(tmp_path / "new")
     assert read_history(api) == ["new1", "old1", "old2"]
     assert [run.config_generation for run in read_table(api, RUNS)] == [3]
+
+
+def test_later_generation_of_the_old_installation_does_not_replace_a_restored_configuration(api, tmp_path):
+    api.client.back_up_store(tmp_path / "backup")
+    [spec] = read_table(api, SPEC)
+    returning_spec = replace(spec, generation=spec.generation + 1, applied_time=time.time(), ring_depth_s=99)
+    erase_store(api)
+    api.client.restore_store(tmp_path / "backup")
+    specs = AgentSpecs(SimpleNamespace(cluster_spec=read_table(api, SPEC)[0]), lambda _: None)
+    specs.add_spec(returning_spec)
+    newest = specs.get_newest_spec()
+    assert (newest.generation, newest.ring_depth_s) == (spec.generation + 2, spec.ring_depth_s)
