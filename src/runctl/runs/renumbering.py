@@ -13,6 +13,7 @@ from runctl.etcd.keys import EVENTS, Table
 from runctl.etcd.shift_tables import LOGBOOK, REMOVED_RUN_TAGS, RUN_TAGS
 from runctl.etcd.store import LIST_TIMEOUT_S, Entry, Store
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
+from runctl.runs.restoration import SKIPPED_NUMBER_COUNT
 from runctl.runs.tables import ALERTS, DUMPS, RUNS
 
 # By key: the table and the decoded value.
@@ -60,6 +61,8 @@ async def choose_new_numbers(
         entries, _ = await store.get_range(table.prefix, table.prefix_end, timeout_s=LIST_TIMEOUT_S)
         others = [table.decode(value) for _, value, _ in entries if value]
         last_number = max(last_number, *(record.number for record in (*captures.values(), *others)))
+        # A server that returns later may remember the runs and dumps that followed the backup.
+        last_number += SKIPPED_NUMBER_COUNT
         for key, record in conflicts.items():
             new_numbers[key] = next((other.number for other in others if is_same_capture(record, other)), 0)
             if not new_numbers[key]:

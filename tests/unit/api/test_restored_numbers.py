@@ -62,16 +62,16 @@ def test_runs_and_dumps_whose_numbers_are_in_use_get_new_ones(api, tmp_path, mon
         result = api.client.restore_store(tmp_path / "backup")
         assert bool(result.restored_key_count) != is_repeated
         renumbered = sorted((item.kind, item.backup_number, item.number) for item in result.renumbered)
-        assert renumbered == [("dump", 1, 12), ("run", 1, 13)]
-        assert read_table(api, RUNS) == [NEW_RUN, build_run(2), replace(OLD_RUN, number=13)]
-        assert read_table(api, DUMPS) == [new_dump, replace(old_dump, number=12)]
+        assert renumbered == [("dump", 1, 22), ("run", 1, 23)]
+        assert read_table(api, RUNS) == [NEW_RUN, build_run(2), replace(OLD_RUN, number=23)]
+        assert read_table(api, DUMPS) == [new_dump, replace(old_dump, number=22)]
         [control] = read_table(api, CONTROL)
-        assert (control.last_run_number, control.last_dump_number) == (13, 12)
-        assert {run.number: run.tag for run in api.client.list_runs() if run.tag} == {13: "bad"}
-        assert [entry.run_number for entry in read_table(api, LOGBOOK)] == [13]
-        assert [record.dump_number for record in read_table(api, ALERTS)] == [12]
+        assert (control.last_run_number, control.last_dump_number) == (23, 22)
+        assert {run.number: run.tag for run in api.client.list_runs() if run.tag} == {23: "bad"}
+        assert [entry.run_number for entry in read_table(api, LOGBOOK)] == [23]
+        assert [record.dump_number for record in read_table(api, ALERTS)] == [22]
         events = [event for event in read_table(api, EVENTS) if event.kind == "test"]
-        assert [(event.run_number, event.dump_number) for event in events] == [(13, 12)] * 4
+        assert [(event.run_number, event.dump_number) for event in events] == [(23, 22)] * 4
 
 
 def test_restore_names_the_new_number_and_keeps_an_open_run(api, run_command, tmp_path):
@@ -81,10 +81,10 @@ def test_restore_names_the_new_number_and_keeps_an_open_run(api, run_command, tm
     put_captures(api, [open_run], [])
     assert "different run 1" in run_command("store", "restore", tmp_path / "backup", "--dry-run").stdout
     assert read_table(api, RUNS) == [open_run]
-    assert "that of the backup is run 2" in run_command("store", "restore", tmp_path / "backup").stdout
-    assert read_table(api, RUNS) == [open_run, replace(OLD_RUN, number=2)]
+    assert "that of the backup is run 12" in run_command("store", "restore", tmp_path / "backup").stdout
+    assert read_table(api, RUNS) == [open_run, replace(OLD_RUN, number=12)]
     [control] = read_table(api, CONTROL)
-    assert (control.runs, control.last_run_number, control.schedule_version) == ({1: open_run}, 2, 1)
+    assert (control.runs, control.last_run_number, control.schedule_version) == ({1: open_run}, 12, 1)
 
 
 def test_dump_that_was_extended_after_the_backup_keeps_its_number(api, tmp_path):
