@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -26,8 +26,9 @@ from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S
+from runctl.node.signals import Signal
 from runctl.protocol.runs import AlertLookup, LookUpAlert
-from runctl.runs.alert_commit import commit_alert, commit_held_alert
+from runctl.runs.alert_commit import commit_alert, commit_alerts, commit_held_alerts
 from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
@@ -103,11 +104,15 @@ class AlertDispatcher:
         self._delivery = context.get_service(WindowDelivery)
         self._known_alerts = KnownAlerts(context.mirror)
         self._recordings: dict[tuple[str, bool], tuple[PendingAlert, asyncio.Task[AlertRecord | None]]] = {}
+        # The admitted alerts whose first attempt has failed.
+        self._retries: dict[PendingAlert, asyncio.Future[AlertRecord]] = {}
+        self._retry_requested = Signal()
 
     async def run(self) -> None:
         try:
-            await self._known_alerts.load_records()
-            await asyncio.Future()
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._known_alerts.load_records())
+                await self._retry_recordings()
         finally:
             for _, task in self._recordings.values():
                 task.cancel()
@@ -201,8 +206,8 @@ class AlertDispatcher:
         context = self._context
         alerts = await self._delivery.fetch_unrecorded_alerts() | set(self.list_unrecorded_alerts())
         commit = context.get_service(StoreGuard).commit_verified
-        for alert in sort_acceptances(alerts):
-            await commit_held_alert(context.mirror, commit, context.spec, alert, context.clock.get_present_tick())
+        present_tick = context.clock.get_present_tick()
+        await commit_held_alerts(context.mirror, commit, context.spec, sort_acceptances(alerts), present_tick)
         return bool(alerts)
 
     def _start_recording(self, alert: Alert) -> tuple[PendingAlert, asyncio.Task[AlertRecord | None]]:
@@ -219,25 +224,52 @@ class AlertDispatcher:
             del self._recordings[key]
 
     async def _record_alert(self, pending: PendingAlert) -> AlertRecord | None:
-        """Retry until the window has ended."""
-        context = self._context
+        """Retry until the window has ended. The first attempt waits for no other alert."""
+        context, alert = self._context, pending.get_alert()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
+                with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
+                    commit = partial(self._commit_unless_replaced, {pending: alert})
+                    return await commit_alert(context.mirror, commit, context.spec, alert)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                await pending.admitted.wait()
+                self._retries[pending] = asyncio.get_running_loop().create_future()
+                self._retry_requested.notify()
+                try:
+                    return await self._retries[pending]
+                finally:
+                    del self._retries[pending]
+        return None
 
-        async def commit_unless_replaced(alert: Alert, transaction: Transaction) -> TransactionResult:
+    async def _retry_recordings(self) -> None:
+        """Retry all alerts together.
+
+        Each transaction compares the control key. With one task per alert, every commit after an outage would make
+        those of all other alerts fail, and their retries would overload etcd.
+        """
+        context = self._context
+        while True:
+            await self._retry_requested.wait()
+            alerts = {pending: pending.get_alert() for pending, future in self._retries.items() if not future.done()}
+            commit = partial(self._commit_unless_replaced, alerts)
+            try:
+                records = await commit_alerts(context.mirror, commit, context.spec, sort_acceptances(alerts.values()))
+            except (AcceptanceReplacedError, StoreUnavailableError):
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                self._retry_requested.notify()
+                continue
+            for pending, alert in alerts.items():
+                if (future := self._retries.get(pending)) and not future.done():
+                    future.set_result(records[alert])
+
+    async def _commit_unless_replaced(
+        self, alerts: Mapping[PendingAlert, Alert], transaction: Transaction
+    ) -> TransactionResult:
+        for pending, alert in alerts.items():
             await pending.admitted.wait()
             if pending.get_alert() != alert:
                 raise AcceptanceReplacedError
-            return await context.get_service(StoreGuard).commit_verified(transaction)
-
-        alert = pending.get_alert()
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
-                while True:
-                    alert = pending.get_alert()
-                    with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
-                        commit = partial(commit_unless_replaced, alert)
-                        return await commit_alert(context.mirror, commit, context.spec, alert)
-                    await asyncio.sleep(RETRY_INTERVAL_S)
-        return None
+        return await self._context.get_service(StoreGuard).commit_verified(transaction)
 
     async def _propose_alert(self, pending: PendingAlert) -> Confirmation:
         """Start the capture, and adopt the acceptance that every server which hears the same agents adopts."""

@@ -5,7 +5,7 @@ from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import StoreUnavailableError, build_prefix_range
 from runctl.model.ticks import to_ticks
-from runctl.runs.alert_commit import commit_alert
+from runctl.runs.alert_commit import commit_alert, commit_alerts
 from runctl.runs.dumps import build_alert
 from runctl.runs.tables import CONTROL
 from tests.support.memory_store import MemoryStore
@@ -42,3 +42,21 @@ async def test_second_window_of_an_id_is_recorded_once_and_only_if_it_was_acknow
         assert (await commit_alert(mirror, mirror.commit, SPEC, alert)).dump_number == 1
     dump = mirror.get_view(CONTROL).get().dumps[1]
     assert (dump.start_tick, dump.stop_tick, dump.alert_count) == (first.start_tick, second.stop_tick, 2)
+
+
+@pytest.mark.parametrize("recorded_count", [0, 1, 70])
+@run_in_loop
+async def test_batches_give_the_same_records_as_one_transaction_per_alert(recorded_count):
+    """Each ID has two real windows and a drill, and the first `recorded_count` alerts are recorded already."""
+    alerts = [
+        build_alert(SPEC, str(index), f"source-{index}", None, to_ticks(100 + 60 * index + delay_s), is_drill)
+        for index in range(40)
+        for delay_s, is_drill in [(0, False), (1, True), (3, False)]
+    ]
+    serial, batched = (Mirror(MemoryStore(), build_prefix_range(LIVE_PREFIX)) for _ in range(2))
+    expected = {alert: await commit_alert(serial, serial.commit, SPEC, alert) for alert in alerts}
+    await commit_alerts(batched, batched.commit, SPEC, alerts[:recorded_count])
+    revision = batched.store.revision
+    assert await commit_alerts(batched, batched.commit, SPEC, alerts) == expected
+    assert batched.store.revision - revision <= 3
+    assert batched.get_view(CONTROL).get().dumps == serial.get_view(CONTROL).get().dumps

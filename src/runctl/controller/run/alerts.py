@@ -16,7 +16,7 @@ from runctl.model.ticks import MIN_TICK, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S, call_agent, fetch_unrecorded_alerts
 from runctl.node.signals import Signal
 from runctl.protocol.runs import AlertLookup, AlertStatusList, GetUnrecordedAlerts, LookUpAlert, ReportAlerts
-from runctl.runs.alert_commit import ALERT_ID_RETENTION_S, commit_held_alert
+from runctl.runs.alert_commit import ALERT_ID_RETENTION_S, commit_held_alerts
 from runctl.runs.dumps import sort_acceptances
 from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
 from runctl.transport.connection import Connection, Router
@@ -131,11 +131,10 @@ class AlertRecorder:
             await self._reported.wait()
             # Agents repeat their reports, which retries a failure.
             with contextlib.suppress(StoreUnavailableError):
-                for alert in sort_acceptances(self._unrecorded):
-                    store, spec = self._store, self._membership.spec
-                    record = await commit_held_alert(
-                        store.mirror, store.commit, spec, alert, self._clock.get_present_tick()
-                    )
+                store, spec, alerts = self._store, self._membership.spec, sort_acceptances(self._unrecorded)
+                present_tick = self._clock.get_present_tick()
+                records = await commit_held_alerts(store.mirror, store.commit, spec, alerts, present_tick)
+                for alert, record in records.items():
                     self._dump_numbers[alert] = record.dump_number
                     del self._unrecorded[alert]
 
