@@ -22,7 +22,7 @@ class LogRequest:
         self._ring_depth_ticks = ring_depth_ticks
         self._grid_ticks = grid_ticks
         self.ranges = compute_requested_ranges(schedule, slot, stream)
-        dump_windows = tuple(window for window in self._windows if window.is_dump)
+        dump_windows = tuple(window for window in self._windows if window.is_dump and not window.is_drill)
         self._dump_ranges = compute_requested_ranges(replace(schedule, windows=dump_windows), slot, stream)
 
     @cached_property

@@ -147,6 +147,7 @@ class Alert(Struct, frozen=True, kw_only=True, omit_defaults=True):
             stop_tick=self.stop_tick,
             accepted_tick=self.accepted_tick,
             is_dump=True,
+            is_drill=self.is_drill,
             delay_ticks=self.delay_ticks,
         )
 

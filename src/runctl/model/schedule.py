@@ -25,6 +25,8 @@ class Window(Struct, frozen=True, kw_only=True):
     # None means every module.
     modules: tuple[str, ...] | None = None
     is_dump: bool = False
+    # A drill's data has the priority of a run's, so it cannot use the dump reserve. Releases up to 0.3.0 stored none.
+    is_drill: bool = False
     # How long before `accepted_tick` its alert was sent. What left the ring meanwhile was requested in time.
     delay_ticks: int = 0
 

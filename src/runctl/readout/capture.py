@@ -159,6 +159,10 @@ class SlotCapture:
         self._requests = {
             stream: LogRequest(schedule, self.spec, stream, ring_depth_ticks, grid_ticks) for stream in self.writers
         }
+        # An alert can request ticks that are already queued for a drill or a raw run.
+        for stream, writer in self.writers.items():
+            for batch in writer.queue:
+                batch.priority = max(batch.priority, self._requests[stream].get_priority(*batch.tick_range))
 
     def list_saved_stop_ticks(self) -> set[Tick]:
         """Return the ends of the requested ranges whose last tick is saved."""

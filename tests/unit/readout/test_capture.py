@@ -1,6 +1,7 @@
 """What an owner and its standby read. Times are seconds, and the ring holds 10."""
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.frontend_faults import FrontendFault
@@ -247,3 +248,13 @@ def test_saves_of_a_helper_count_as_help_and_those_of_a_failed_owner_do_not():
     send_report(standby, owner)
     plan_reads(owner, 103)
     assert owner.help_time == 103
+
+
+def test_real_alert_raises_the_priority_of_ticks_that_are_queued_for_a_drill():
+    drill = replace(build_window(100, 100, is_dump=True), is_drill=True)
+    owner, _ = create_captures(drill)
+    read_ring(owner, 100, 101)
+    read_ring(owner, 101, 102)
+    assert [batch.priority for batch in owner.writers[STREAM].queue] == [Priority.RUN, Priority.RUN]
+    owner.set_schedule(Schedule(windows=(drill, build_window(101, 102, is_dump=True))), to_ticks(10), to_ticks(0.5))
+    assert [batch.priority for batch in owner.writers[STREAM].queue] == [Priority.RUN, Priority.DUMP]

@@ -7,7 +7,7 @@ import pytest
 
 from runctl.agent.alerts import load_alerts
 from runctl.model.formats import UnsupportedFormatError
-from runctl.runs.tables import ALERTS, build_alert_key
+from runctl.runs.tables import ALERTS, CONTROL, build_alert_key
 from tests.support.run_control import describe_coverage
 
 SAMPLES_DIRECTORY = Path(__file__).parent / "samples"
@@ -20,6 +20,12 @@ def test_stored_records_are_read(scenario):
     assert describe_coverage(scenario.get_run(1), 0) == [(100, 110, "requested"), (110, None, "excluded")]
     assert describe_coverage(scenario.get_dump(1), 0) == [(115, 220, "requested")]
     assert ALERTS.decode(scenario.values[build_alert_key("alert-120", False)]).dump_number == 1
+
+
+def test_window_is_a_drill_only_if_it_says_so():
+    old_record = json.loads((SAMPLES_DIRECTORY / "records_v1.json").read_bytes())[CONTROL.build_key()]
+    values = [json.dumps(old_record).encode(), (SAMPLES_DIRECTORY / "drill_window.json").read_bytes()]
+    assert [CONTROL.decode(value).dumps[1].windows[0].is_drill for value in values] == [False, True]
 
 
 def test_alert_file_is_read_and_a_newer_version_is_refused(tmp_path):
