@@ -11,6 +11,8 @@ text.
 neither acknowledged nor shelved. Each of the listener's problems has its own remedy. A tester of that fix found
 that only the first replica's remedy counted. The alarm now has each distinct remedy, with its replicas and its cause.
 The remedies were at first added to `subjects`, where the API listed them as if they were replicas. They now have their own field, `problem_keys`.
+Another tester found that replicas with the same remedy, or with none, were all named with the first one's cause. The text now groups replicas by cause,
+and gives the first six causes and the first of each remedy.
 
 **Test:** `tests/unit/controller/test_process_alarms.py`.
 

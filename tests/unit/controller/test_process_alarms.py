@@ -24,7 +24,8 @@ def build_condition(*problems):
     }
     process = load_config(CONFIG_TEXT).processes[0]
     view.get.side_effect = {
-        f"dqm-{index}": ReplicaRecord(process=process, index=index, server="s1", epoch=1) for index in range(2)
+        f"dqm-{index}": ReplicaRecord(process=process, index=index, server="s1", epoch=1)
+        for index in range(len(problems))
     }.get
     [condition] = FollowerMonitor(store, *(MagicMock() for _ in range(4)))._list_replica_alarms()
     return condition
@@ -52,3 +53,19 @@ def test_new_problem_of_a_second_replica_is_announced_with_its_cause():
 def test_subjects_are_only_the_replicas():
     condition = build_condition(("1 topic is skipped", "name the topics"), ("the feed is silent", "check the link"))
     assert condition.subjects == ("dqm-0", "dqm-1")
+
+
+@pytest.mark.parametrize("remedy", ["", "read the log"])
+def test_replica_is_named_only_with_its_own_cause(remedy):
+    condition = build_condition(("a topic is skipped", remedy), ("the feed is silent", remedy))
+    assert condition.cause == "process dqm-0: a topic is skipped; process dqm-1: the feed is silent"
+
+
+def test_long_list_of_causes_keeps_the_first_of_each_remedy():
+    problems = [(f"{count} topics are skipped", "") for count in range(8)]
+    condition = build_condition(*problems, ("the feed is silent", "check the link"))
+    assert condition.cause.split("; ")[5:] == [
+        "process dqm-5: 5 topics are skipped",
+        "process dqm-8: the feed is silent",
+        "process dqm-6, dqm-7: another cause",
+    ]

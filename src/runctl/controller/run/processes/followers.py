@@ -29,6 +29,7 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.health import Condition, Health, format_names
 from runctl.model.identifiers import Address, CellId, SlotId
 from runctl.model.processes import RolloutRecord, compute_version_digest, find_process_modules, format_replica_name
+from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds, to_ticks
 from runctl.protocol.cells import FollowerLags, MeasureFollowerLags
 from runctl.runs.exclusions import collect_slots, list_active_exclusions
@@ -248,18 +249,11 @@ class FollowerMonitor:
                 alarms_by_process[replica.process.name].append((replica.name, alarm))
         for process, alarms in alarms_by_process.items():
             names = [name for name, _ in alarms]
-            names_by_remedy, causes_by_remedy = defaultdict(list), dict[str, str]()
-            for name, alarm in alarms:
-                names_by_remedy[alarm.remedy].append(name)
-                causes_by_remedy.setdefault(alarm.remedy, alarm.cause)
-            remedies = [remedy for remedy in names_by_remedy if remedy]
+            remedies = list(dict.fromkeys(alarm.remedy for _, alarm in alarms if alarm.remedy))
             yield Condition(
                 key=f"process_alarm/{process}",
                 health=Health.HEALTHY,
-                cause="; ".join(
-                    f"process {format_names(names_by_remedy[remedy])}: {cause}"
-                    for remedy, cause in causes_by_remedy.items()
-                ),
+                cause=_format_replica_causes(alarms),
                 remedy="; ".join(remedies) or f"read its output with `runctl logs {names[0]}`",
                 subjects=tuple(names),
                 # Another remedy means another problem, so the alarm grows. A cause may only have a changing figure.
@@ -278,3 +272,16 @@ class FollowerMonitor:
                 if view.table.split_key(key)[0] not in names
             ]
             await asyncio.gather(*map(self._store.batches.submit, deletions))
+
+
+def _format_replica_causes(alarms: list[tuple[str, ReplicaAlarm]], limit: int = 6) -> str:
+    """Give each cause with its own replicas. Each remedy's first cause is shown, however many others exceed `limit`."""
+    names_by_cause, causes_by_remedy = defaultdict(list), dict[str, str]()
+    for name, alarm in alarms:
+        names_by_cause[alarm.cause].append(name)
+        causes_by_remedy.setdefault(alarm.remedy, alarm.cause)
+    shown = {*list(names_by_cause)[:limit], *causes_by_remedy.values()}
+    parts = [f"process {format_names(names)}: {cause}" for cause, names in names_by_cause.items() if cause in shown]
+    if other_names := [name for name, alarm in alarms if alarm.cause not in shown]:
+        parts.append(f"process {format_names(other_names)}: another cause")
+    return "; ".join(parts)
