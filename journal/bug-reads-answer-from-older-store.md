@@ -16,3 +16,9 @@ A second verification after the read was rejected. It waits for the controller, 
 
 **Cost.** After an API server has started or lost etcd, `describe` and `get gaps` need one answer from a run controller, as listings did already.
 `verify` reads four more keys.
+
+## The remaining reads
+
+An independent tester with a recorded load saw `get partitions` report a stopped run as running, and `get exclusions` omit an exclusion, until
+the recovery had committed. Those routes did not use `read_verified`. Now they do, as do `GET /locks`, `/config`, `/config/versions` and
+`/processes/{name}/checkpoint`, at the same cost (`tests/unit/api/test_reads_after_rollback.py`). `status` is not verified, because it must answer in an outage.

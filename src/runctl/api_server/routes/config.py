@@ -21,6 +21,7 @@ from runctl.api_server.error_translation import describe_store_outage
 from runctl.api_server.locks import check_all_control_locks, check_control_lock
 from runctl.api_server.retained_daemons import list_unsafe_removals
 from runctl.api_server.run_registry import read_snapshot
+from runctl.api_server.store_guard import StoreGuard
 from runctl.config import ConfigError, load_config
 from runctl.config.changes import (
     describe_changes,
@@ -55,6 +56,10 @@ router = APIRouter()
 @router.get("/config")
 async def get_config(context: Context, _: ConfirmedOperator, generation: int | None = None) -> ConfigText:
     """Return an applied file. Viewers may not read it, because process environments can hold secrets."""
+    return await context.get_service(StoreGuard).read_verified(lambda: _read_config(context, generation))
+
+
+async def _read_config(context: ApiContext, generation: int | None) -> ConfigText:
     if generation is None:
         entries = (await context.store.get_range(CONFIGS.prefix, CONFIGS.prefix_end, limit=1, descending=True)).entries
         if not entries:
@@ -68,7 +73,8 @@ async def get_config(context: Context, _: ConfirmedOperator, generation: int | N
 @router.get("/config/versions")
 async def list_config_versions(context: Context, _: Viewer) -> list[ConfigVersion]:
     """List the applied generations and their changes."""
-    entries = (await context.store.get_range(CONFIGS.prefix, CONFIGS.prefix_end)).entries
+    guard = context.get_service(StoreGuard)
+    entries = (await guard.read_verified(lambda: context.store.get_range(CONFIGS.prefix, CONFIGS.prefix_end))).entries
     return [ConfigVersion.model_validate(CONFIGS.decode(entry.value)) for entry in entries if entry.value]
 
 
@@ -90,7 +96,7 @@ async def roll_back_config(context: Context, principal: Expert, request: Rollbac
             raise CommandRefusedError("there is no earlier generation; see `runctl config history`")
         if not (request.generation or request.expected_generation or request.dry_run):
             raise CommandRefusedError(await _describe_unconfirmed_rollback(context, generation + 1))
-        text = (await get_config(context, principal, generation)).text
+        text = (await _read_config(context, generation)).text
         apply = ApplyRequest(text=text, filename=f"generation {generation}", dry_run=request.dry_run)
         spec = await asyncio.to_thread(load_config, text, apply.filename)
         decision = await _plan_apply(context, principal, apply, spec, may_be_truncated=False)

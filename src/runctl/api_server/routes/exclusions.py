@@ -13,6 +13,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import commit_control_command
 from runctl.api_server.run_registry import read_control
 from runctl.api_server.run_views import build_exclusion_info
+from runctl.api_server.store_guard import StoreGuard
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition
 from runctl.model.identifiers import SlotId
@@ -26,7 +27,8 @@ router = APIRouter()
 @router.get("/exclusions")
 async def list_exclusions(context: Context, _: Viewer) -> list[ExclusionInfo]:
     """List the exclusions that are in force or wait for a dump to end."""
-    return _describe_exclusions(await read_control(context))
+    control = await context.get_service(StoreGuard).read_verified(lambda: read_control(context))
+    return _describe_exclusions(control)
 
 
 @router.post("/slots/exclude")

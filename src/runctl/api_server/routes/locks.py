@@ -12,6 +12,7 @@ from runctl.api_server.auth import Operator, Viewer
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import Context
 from runctl.api_server.locks import build_lock_refusal
+from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.shift_tables import LOCKS, LockRecord
 
 router = APIRouter()
@@ -25,7 +26,8 @@ def _build_lock(partition_name: str, record: LockRecord | None) -> ControlLock:
 async def list_locks(context: Context, _: Viewer) -> list[ControlLock]:
     """List each partition's control lock."""
     names = [partition.name for partition in context.spec.partitions]
-    entries, _revision = await context.store.get_keys([LOCKS.build_key(name) for name in names])
+    keys = [LOCKS.build_key(name) for name in names]
+    entries, _revision = await context.get_service(StoreGuard).read_verified(lambda: context.store.get_keys(keys))
     records = (LOCKS.decode(entry.value) if entry.value else None for entry in entries)
     return list(map(_build_lock, names, records))
 

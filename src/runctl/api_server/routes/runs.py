@@ -35,6 +35,7 @@ from runctl.api_server.run_views import (
     omit_max_tick,
 )
 from runctl.api_server.search import RecordQuery
+from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.shift_tables import REMOVED_RUN_TAGS, RUN_TAGS, RunTagRecord
 from runctl.model.control import CaptureRecord
 from runctl.model.gaps import LogGap, clip_gaps
@@ -54,7 +55,7 @@ MAX_GAP_QUERY_SIZE = 200_000
 @router.get("/partitions")
 async def list_partitions(context: Context, _: Viewer) -> list[PartitionInfo]:
     """List the partitions with their states and queues. The read is linearizable."""
-    control = await read_control(context)
+    control = await context.get_service(StoreGuard).read_verified(lambda: read_control(context))
     return [build_partition_info(control, partition) for partition in context.spec.partitions]
 
 
