@@ -20,6 +20,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
 from runctl.api_server.removed_slots import find_orphaned_slots, find_unread_removed_slots
 from runctl.api_server.replica_epochs import read_current_replica
+from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
 from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
@@ -92,10 +93,15 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             suspended=old.suspended if old else None,
             dropped_ticks=old.dropped_ticks if old else {},
         )
-        if old and old.unread.keys() == new.unread.keys() == share and not orphaned_slots:
-            transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
-        else:
+        is_handover = not (old and old.unread.keys() == new.unread.keys() == share) or bool(orphaned_slots)
+        if is_handover:
             new, transaction = await _plan_handover(context, replica, assignment, new)
+        else:
+            transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
+        # An older store's configuration and positions may not match `state`. A checkpoint with unchanged slots that
+        # comes wholly from the request or wholly from the store is consistent in any store, and needs no controller.
+        if is_handover or not (is_starting or request.unread.keys() == share):
+            await context.get_service(StoreGuard).verify_store()
         reply.unread = {slot: new.unread[slot] for slot in sorted(new.unread.keys() - new.held_slots)}
         reply.state = state
         reply.epochs = new.slot_epochs
@@ -120,8 +126,12 @@ async def get_slot_share(context: Context, principal: AnyRole, slots: str | None
 @router.get("/processes/{name}/checkpoint")
 async def get_checkpoint(context: Context, _: Viewer, name: NormalizedName) -> CheckpointInfo:
     """Return the stored position and state of a replica that follows slots."""
-    replica, _revision = await context.read_record(REPLICAS, name)
-    checkpoint = (await context.read_record(CHECKPOINTS, replica.process.name, replica.index))[0] if replica else None
+
+    async def read_checkpoint() -> Checkpoint | None:
+        replica, _revision = await context.read_record(REPLICAS, name)
+        return (await context.read_record(CHECKPOINTS, replica.process.name, replica.index))[0] if replica else None
+
+    checkpoint = await context.get_service(StoreGuard).read_verified(read_checkpoint)
     if checkpoint is None:
         raise NotFoundError(f"process {name[:100]!r} has no checkpoint; `runctl status` lists the followers")
     return CheckpointInfo(unread=checkpoint.unread, state=checkpoint.state, epochs=checkpoint.slot_epochs)
