@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from runctl.api_server.context import ApiContext
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.routes.following import read_unread_ranges
 from runctl.archive import ring_reader
+from runctl.controller.cell.slots.fences import FenceSender
 from runctl.model.blocks import iterate_records
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
@@ -22,10 +24,12 @@ from runctl.model.ticks import MAX_TICK, floor_to_grid, subtract_ranges, to_seco
 from runctl.protocol.following import RelayRingReads
 from runctl.protocol.queries import GetLogLayouts
 from runctl.transport.errors import RefusedError
-from tests.simulation import faults
+from tests.simulation import faults, scenario
 from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter
+from tests.simulation.commands import Operator
 from tests.simulation.loaded_dump import Load, LoadedWorld, simulate_dump
 from tests.simulation.scenario import run_script, settle_runs
+from tests.simulation.test_store_rollback import roll_back_store
 from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
 
 API_HOST = "follower-api"
@@ -57,6 +61,11 @@ class Follower:
 
     async def follow_slots(self, duration_s):
         """Read for `duration_s`, and require that every tick up to about the present has been delivered once."""
+        await self.read_slots(duration_s)
+        for [(position, _)] in self.unread.values():
+            assert to_seconds(self._cluster.get_present_tick() - position) < 0.5
+
+    async def read_slots(self, duration_s):
         services = asyncio.gather(self.context.clock.run(), self.context.get_service(FollowerReads).watcher.run())
         deadline = self._cluster.loop.time() + duration_s
         while self._cluster.loop.time() < deadline:
@@ -66,8 +75,6 @@ class Follower:
                 await asyncio.sleep(0.05)
         services.cancel()
         await asyncio.gather(services, return_exceptions=True)
-        for [(position, _)] in self.unread.values():
-            assert to_seconds(self._cluster.get_present_tick() - position) < 0.5
 
     async def _read_batch(self):
         request = FollowRequest(live=self._live, unread=self.unread, wait_s=1)
@@ -174,6 +181,41 @@ def test_live_follower_that_is_behind_gets_storage_then_a_gap_then_the_ring(unre
             assert list(dict.fromkeys(map(describe_origin, records))) == ["storage", GapReason.NOT_REQUESTED, "ring"]
 
     run_script(play_script)
+
+
+async def play_rollback_of_settled_run(cluster, oracle, _faults, _is_tolerated):
+    operator = Operator(cluster)
+    await cluster.boot()
+    await scenario.wait_until_capturing(cluster, operator)
+    snapshot = cluster.store.take_snapshot()
+    await operator.start_run()
+    await asyncio.sleep(0.5)
+    follower = Follower(cluster, live=True)
+    await asyncio.sleep(1)
+    saved_tick = cluster.get_present_tick()
+    await settle_runs(cluster, operator)
+    await asyncio.sleep(cluster.spec.ring_depth_s + 1)
+    # No log is rebuilt while its fence is not sent, so the new writers know nothing of the run.
+    with patch.object(FenceSender, "request_fence"):
+        roll_back_store(cluster, oracle, snapshot)
+        await asyncio.sleep(3)
+        for name in cluster.list_names(NodeKind.READOUT):
+            cluster.kill_node(name)
+            cluster.start_node(name)
+        await asyncio.sleep(3)
+        await follower.read_slots(3)
+        for slot in SLOTS:
+            assert to_seconds(cluster.get_present_tick() - follower.unread[slot][-1][0]) < 0.5
+    await follower.follow_slots(10)
+    for slot in SLOTS:
+        origins = {describe_origin(record) for record in follower.records[slot] if record.start_tick < saved_tick}
+        assert origins == {"storage"}
+
+
+def test_live_follower_gets_a_settled_run_whose_log_is_being_rebuilt(monkeypatch):
+    monkeypatch.setattr(scenario, "play_scenario", play_rollback_of_settled_run)
+    result = scenario.run_seed(1, None, True)
+    assert not result.failure, result.failure
 
 
 def test_writer_with_a_backlog_relays_no_live_read():

@@ -174,7 +174,8 @@ class FollowerSource(DataSource):
             saved = list_extent_ranges(extent for tail in tails for extent in tail.extents)
             # A new writer has no extents for what its predecessors saved, although it counts those ticks as settled.
             saved += [part for tail in tails for part in subtract_ranges(tail.settled_ranges, tail.lost_ranges)]
-            unsaved[log_id] = subtract_ranges([(start_ticks[log_id], MAX_TICK)], [*saved, *_list_due_ranges(tails)])
+            possibly_saved = [*saved, *_list_due_ranges(tails), *_list_unknown_ranges(tails)]
+            unsaved[log_id] = subtract_ranges([(start_ticks[log_id], MAX_TICK)], possibly_saved)
         return unsaved
 
     def _locate_nodes(self, tails: list[LogTail]) -> LogLayoutList:
@@ -215,12 +216,22 @@ class FollowerSource(DataSource):
             pending=subtract_ranges([(MIN_TICK, saved_tick)], located),
         )
         log = SavedLog(self, GetLogLayouts(start_tick=start_tick), nodes, layout)
-        log.unrequested_ranges = subtract_ranges([(start_tick, MAX_TICK)], [*settled, *requested])
+        unknown = _list_unknown_ranges(tails)
+        log.unrequested_ranges = subtract_ranges([(start_tick, MAX_TICK)], [*settled, *requested, *unknown])
         # Writers learn seconds late that the hole between two runs is final, and the controller may not commit it for a
         # minute unless a reader asks for it.
         holes = clip_ranges(log.unrequested_ranges, MIN_TICK, saved_tick)
-        log.unlocated_ranges = subtract_ranges(merge_ranges([*settled, *holes]), located)
+        log.unlocated_ranges = subtract_ranges(merge_ranges([*settled, *holes, *unknown]), located)
         return log
+
+
+def _list_unknown_ranges(tails: list[LogTail]) -> list[TickRange]:
+    """Return the ticks of a log under rebuild that a settled run or dump may have saved without these writers."""
+    rebuild_tick = max(tail.rebuild_tick for tail in tails)
+    if rebuild_tick == MIN_TICK:
+        return []
+    known = [part for tail in tails for part in (*tail.settled_ranges, *tail.requested_ranges)]
+    return subtract_ranges([(MIN_TICK, rebuild_tick)], known)
 
 
 def _list_due_ranges(tails: list[LogTail]) -> list[TickRange]:

@@ -28,6 +28,8 @@ class LogTail(Struct, array_like=True, gc=False):
     requested_ranges: list[TickRange]
     # The ticks that the writer has lost, and that it does not know to be saved. They are a part of `settled_ranges`.
     lost_ranges: list[TickRange]
+    # While the log is rebuilt, an earlier tick may be saved although no field lists it. Otherwise it is MIN_TICK.
+    rebuild_tick: Tick
 
 
 class LogTailList(Message):

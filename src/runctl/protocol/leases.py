@@ -29,6 +29,8 @@ class AssignedSlot(Struct):
     losses: dict[Stream, list[Gap]] = {}
     # Only in a resumed lease: the ticks of which storage has shown a copy. The others may be on nodes that are down.
     stored_ranges: dict[Stream, list[TickRange]] = {}
+    # The logs are being rebuilt from storage, so `saved_ranges` may lack runs and dumps that have left the schedule.
+    is_rebuilding: bool = False
 
 
 class Assignment(Message):

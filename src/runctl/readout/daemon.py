@@ -203,7 +203,7 @@ class Readout:
         if assignment and self._schedule:
             self._alert_windows = self._list_alert_windows()
             schedule = add_alert_windows(self._schedule, self._alert_windows, assignment.grid_ticks)
-            self._followers.prepare_assignment(schedule)
+            self._followers.prepare_assignment(assignment, schedule)
             self.slots.set_desired_state(assignment, schedule)
 
     def _create_frontend(self, address: Address) -> FrontendClient:

@@ -8,7 +8,7 @@ from runctl.model.extents import Extent, clip_extents, merge_extents
 from runctl.model.gaps import list_gap_ranges
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.schedule import Schedule, compute_requested_ranges
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, subtract_ranges, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, ceil_to_grid, subtract_ranges, to_ticks
 from runctl.protocol.following import (
     BACKLOG_AGE_TICKS,
     GetLeasedSlots,
@@ -19,6 +19,7 @@ from runctl.protocol.following import (
     RelayRingReads,
 )
 from runctl.protocol.frontend import ReadRings, RingData
+from runctl.protocol.leases import Assignment
 from runctl.readout.capture import SlotCapture
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
@@ -39,7 +40,11 @@ class FollowerService:
         self._clock = clock
         self._get_captures = get_captures
         self._schedule = Schedule()
+        self._grid_ticks = 1
         self._retained_extents: dict[LogId, list[Extent]] = {}
+        # For each slot whose logs are rebuilt: the present tick when this process learned of it, or MAX_TICK until its
+        # clock is known. A run or dump that had left the schedule by then has no later tick.
+        self._rebuild_ticks: dict[SlotId, Tick] = {}
 
     def add_handlers(self, router: Router) -> None:
         router.add(GetLeasedSlots, lambda *_: LeasedSlots(list(self._get_captures())))
@@ -49,12 +54,19 @@ class FollowerService:
     def close(self) -> None:
         self._frontend_peers.close()
 
-    def prepare_assignment(self, schedule: Schedule) -> None:
+    def prepare_assignment(self, assignment: Assignment, schedule: Schedule) -> None:
         """Call this before the captures get an assignment, which makes them forget the extents below the final tick.
 
         If the controller fails just after a commit, a follower that is a moment behind still needs those extents.
         """
-        self._schedule = schedule
+        self._schedule, self._grid_ticks = schedule, assignment.grid_ticks
+        self._rebuild_ticks = {slot: tick for slot, tick in self._rebuild_ticks.items() if slot in self._get_captures()}
+        for assigned in assignment.slots:
+            if assigned.is_rebuilding:
+                self._rebuild_ticks.setdefault(assigned.spec.slot, MAX_TICK)
+            else:
+                self._rebuild_ticks.pop(assigned.spec.slot, None)
+        self._limit_rebuild_ticks()
         self._retained_extents = {
             (slot, stream): clip_extents(
                 merge_extents(self._list_extents(capture, stream)), Tick(writer.first_tick - RETAINED_TICKS), MAX_TICK
@@ -63,11 +75,17 @@ class FollowerService:
             for stream, writer in capture.writers.items()
         }
 
+    def _limit_rebuild_ticks(self) -> None:
+        if self._rebuild_ticks and (present_tick := self._clock.get_present_tick()):
+            limit_tick = ceil_to_grid(present_tick, self._grid_ticks)
+            self._rebuild_ticks = {slot: min(tick, limit_tick) for slot, tick in self._rebuild_ticks.items()}
+
     def _list_extents(self, capture: SlotCapture, stream: Stream) -> list[Extent]:
         capture.merge_peer_reports()
         return [*self._retained_extents.get((capture.spec.slot, stream), ()), *capture.writers[stream].extents]
 
     def _list_tails(self, _: Connection, request: GetLogTails) -> LogTailList:
+        self._limit_rebuild_ticks()
         captures = self._get_captures()
         return LogTailList(
             [
@@ -88,6 +106,7 @@ class FollowerService:
             settled_ranges=[*writer.saved_ranges, *list_gap_ranges(writer.losses)],
             requested_ranges=compute_requested_ranges(self._schedule, capture.spec, stream),
             lost_ranges=subtract_ranges(list_gap_ranges(writer.losses), writer.saved_ranges),
+            rebuild_tick=self._rebuild_ticks.get(capture.spec.slot, MIN_TICK),
         )
 
     async def _relay_reads(self, _: Connection, request: RelayRingReads) -> RingData:

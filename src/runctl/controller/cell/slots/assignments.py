@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from runctl.capacity.placement import compute_slot_capacity
+from runctl.controller.cell.slots.log_facts import is_rebuilding
 from runctl.controller.cell.slots.progress import ProgressTable
 from runctl.controller.cell.slots.table import SlotTable
 from runctl.controller.servers.membership import Member, Membership
@@ -157,7 +158,15 @@ class AssignmentPublisher:
         else:
             self._unavailable_ranges.pop(slot, None)
         losses = {stream: self._progress.losses[slot, stream] for stream in spec.streams}
-        return AssignedSlot(spec, list(leases.values()), first_ticks, saved_ranges, unavailable_ranges, losses)
+        return AssignedSlot(
+            spec,
+            list(leases.values()),
+            first_ticks,
+            saved_ranges,
+            unavailable_ranges,
+            losses,
+            is_rebuilding=is_rebuilding(self._table.get_record(slot)),
+        )
 
     def _index_nodes(self, spec: SlotSpec) -> None:
         """The writers save only to their leases' nodes, so the index is complete until the next assignment."""
