@@ -269,6 +269,7 @@ class Monitor:
 
     def _send_status(self) -> None:
         self._status.run_state = self._driver.state if self._driver else None
+        self._status.next_run_state = self._driver.get_next_state() if self._driver else None
         self._status.is_scrapped = self._driver is not None and self._driver.is_scrapped
         line = encode_line(self._status)
         if self._agent and line != self._sent_status:

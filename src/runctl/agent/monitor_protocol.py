@@ -99,6 +99,7 @@ class MonitorStatus(Struct, kw_only=True):
     has_exited: bool = False
     has_failed: bool = False
     run_state: ProcessTarget | None = None
+    next_run_state: ProcessTarget | None = None
     is_scrapped: bool = False
     desired: DesiredRunState | None = None
     ports: dict[str, int] = {}

@@ -97,6 +97,7 @@ class SupervisedProcess:
             software_version=status.software_version if status else "",
             epoch=replica.epoch if replica else None,
             run_state=status.run_state if status else None,
+            next_run_state=status.next_run_state if status else None,
             is_scrapped=status is not None and status.is_scrapped,
             ports=status.ports if status else {},
             is_unresponsive=self._is_unresponsive,

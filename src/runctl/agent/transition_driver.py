@@ -19,6 +19,10 @@ class TransitionDriver:
         self.is_scrapped = False
         self.deadline: float | None = None
 
+    def get_next_state(self) -> ProcessTarget | None:
+        """Return the state after the transition in flight, if there is one."""
+        return self._in_flight[1] if self._in_flight else None
+
     def build_request(self, desired: DesiredRunState, now: float) -> bytes | None:
         """Return the next line to send, unless a transition is in flight or none is needed."""
         if self._in_flight or not (step := plan_transition(self.state, desired.target)):

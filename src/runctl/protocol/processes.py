@@ -36,6 +36,8 @@ class ProcessStatus(Struct, frozen=True, kw_only=True, omit_defaults=True):
     software_version: str = ""
     epoch: int | None = None
     run_state: ProcessTarget | None = None
+    # The state after the transition in flight, if there is one.
+    next_run_state: ProcessTarget | None = None
     # `run_state` is `initial` after a `scrap`, and not because the process has just been launched.
     is_scrapped: bool = False
     ports: dict[str, int] = {}

@@ -51,8 +51,9 @@ def count_process_transitions(spec: ClusterSpec, partition: PartitionRecord) -> 
     """Return the number of consecutive transitions that a process gets time for, to reach `partition.target`."""
     if partition.target.run_number is not None:
         return MAX_TRANSITION_COUNT
-    # A change of run type or parameters is a scrap and then a configure.
-    return 2 if spec.run_types or partition.state is PartitionState.CONFIGURING else 1
+    # A change of run type or parameters is a scrap and then a configure. One more is for the previous command's
+    # transition, which may still be in flight.
+    return 3 if spec.run_types or partition.state is PartitionState.CONFIGURING else 2
 
 
 def compute_process_timeout(

@@ -1,7 +1,8 @@
 """Orders one transition of a partition over its declared processes. No I/O.
 
 The next stage is computed from the states that the replicas report, so a new controller continues where the old one
-stopped: of all the steps that some replica needs next, the earliest in (transition, data-flow order) runs.
+stopped: of all the steps that some replica needs next, the earliest in (transition, data-flow order) runs. A step
+that an earlier plan began and this one does not need cannot be cancelled, so it is awaited before all others.
 """
 
 from collections.abc import Iterable
@@ -18,6 +19,7 @@ TRANSITION_RANKS = {transition: rank for rank, transition in enumerate(Transitio
 REPORT_DELAY_S = 0.25
 
 StageKey = tuple[int, int]
+SUPERSEDED_STAGE_KEY: StageKey = (-1, 0)
 
 
 class Participant(NamedTuple):
@@ -36,6 +38,10 @@ class Stage(NamedTuple):
     report: TransitionReport
 
 
+def _build_stage_key(transition: Transition, process: ProcessSpec) -> StageKey:
+    return TRANSITION_RANKS[transition], process.order if transition.is_upstream_first else -process.order
+
+
 class TransitionPlan:
     def __init__(self, partition: PartitionRecord) -> None:
         self.sequence = partition.sequence
@@ -50,9 +56,8 @@ class TransitionPlan:
         stages: dict[StageKey, list[tuple[Participant, ProcessTarget]]] = {}
         for participant in participants:
             if step := self._find_next_step(participant):
-                transition, next_state = step
-                order = participant.process.order if transition.is_upstream_first else -participant.process.order
-                stages.setdefault((TRANSITION_RANKS[transition], order), []).append((participant, next_state))
+                key, next_state = step
+                stages.setdefault(key, []).append((participant, next_state))
             elif participant.is_follower:
                 targets[participant.status.name] = self._target
         awaited: dict[str, ProcessStatus] = {}
@@ -72,15 +77,15 @@ class TransitionPlan:
                 if is_follower:
                     targets[status.name] = next_state
             if awaited:
-                # A replica that was still in the previous plan's `start` needs a `stop` and then another `start`.
-                # So a later stage that has already been timed gets a new start time when it is reached again.
-                self._stage_times = {other: time for other, time in self._stage_times.items() if other <= key}
+                # A replica can report the previous plan's `start` late, and then needs a `stop` and another `start`.
+                # So a stage that has already been timed gets a new start time when it is reached again.
+                self._stage_times = {key: start_time}
                 break
         report = TransitionReport(self.sequence, list(awaited), list(self._failures.values()))
         return Stage(targets, awaited, min(deadlines, default=None), report)
 
-    def _find_next_step(self, participant: Participant) -> tuple[Transition, ProcessTarget] | None:
-        """Return None for a replica that the transition does not wait for."""
+    def _find_next_step(self, participant: Participant) -> tuple[StageKey, ProcessTarget] | None:
+        """Return the step's stage and the state after it, or None for a replica that the transition does not wait for."""
         process, status, is_follower = participant
         if status.name in self._failures:
             return None
@@ -89,13 +94,17 @@ class TransitionPlan:
             return None
         if not is_follower:
             must_become_ready = self._is_configuring and status.state is not ProcessState.RUNNING
-            return (Transition.CONFIGURE, self._target) if must_become_ready else None
+            return (_build_stage_key(Transition.CONFIGURE, process), self._target) if must_become_ready else None
         step = plan_transition(status.run_state or ProcessTarget(), self._target)
         # An optional replica that is starting or replaying catches up by itself, and delays no other.
         # A rollover to another run type scraps and configures the others while the partition is running.
         needs_configure = step is not None and step[0] is Transition.CONFIGURE
         is_replaying = needs_configure and not self._is_configuring and not status.is_scrapped
-        return step if process.required or (status.state is ProcessState.RUNNING and not is_replaying) else None
+        if not process.required and (status.state is not ProcessState.RUNNING or is_replaying):
+            return None
+        if status.next_run_state and (step is None or step[1] != status.next_run_state):
+            return SUPERSEDED_STAGE_KEY, status.next_run_state
+        return (_build_stage_key(step[0], process), step[1]) if step else None
 
     def _find_failure(self, participant: Participant) -> str | None:
         status = participant.status

@@ -4,6 +4,8 @@ import asyncio
 from collections import defaultdict
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from runctl.controller.run.processes.agents import AgentTable
 from runctl.controller.run.processes.transition_plan import Participant, TransitionPlan
 from runctl.controller.run.processes.transition_reports import TransitionReports
@@ -87,7 +89,9 @@ class TransitionReconciler:
         """A stage is recomputed once, when its last replica has answered, so a report costs no full scan."""
         for awaited in self._awaited.values():
             for status in statuses:
-                if awaited.get(status.name, status) != status:
+                # A replica that has only begun its step has not answered.
+                old = awaited.get(status.name)
+                if old and replace(old, next_run_state=status.next_run_state) != status:
                     del awaited[status.name]
                     if not awaited or status.state is not ProcessState.RUNNING:
                         self._changed.notify()
