@@ -1,7 +1,7 @@
 """A slot that leaves the configuration keeps its log, so a follower keeps the slot until it has read that."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from runctl.api.targets import parse_slots_argument
 from runctl.api_server.context import ApiContext
@@ -12,7 +12,7 @@ from runctl.model.blocks import LogRange
 from runctl.model.followers import UnreadRanges
 from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
 from runctl.model.names import MAX_SLOT_ID
-from runctl.model.ticks import MAX_TICK
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.protocol.queries import LogLayout
 from runctl.transport.errors import TransportError
 
@@ -23,12 +23,18 @@ REMOVED_SLOTS_TIMEOUT_S = 0.5
 async def find_unread_removed_slots(context: ApiContext, unread: UnreadRanges, stream: Stream) -> set[SlotId]:
     """Return the slots of `unread` that the configuration lacks, except those known to have no unread saved tick."""
     start_ticks = {slot: unread[slot][0][0] for slot in _select_removed_slots(context, unread) if unread[slot]}
+    saved_ticks = await fetch_saved_ticks(context, start_ticks, stream)
+    return {slot for slot, saved_tick in saved_ticks.items() if start_ticks[slot] < saved_tick}
+
+
+async def fetch_saved_ticks(context: ApiContext, slots: Collection[SlotId], stream: Stream) -> dict[SlotId, Tick]:
+    """Return the `saved_tick` of each slot that has a log, or MAX_TICK for all `slots` if no controller answers."""
     try:
         async with asyncio.timeout(REMOVED_SLOTS_TIMEOUT_S):
-            layouts = await _fetch_layouts(context, start_ticks, stream)
+            layouts = await _fetch_layouts(context, slots, stream)
     except (TransportError, TimeoutError):
-        return set(start_ticks)
-    return {slot for slot, layout in layouts.items() if start_ticks[slot] < layout.saved_tick}
+        return dict.fromkeys(slots, MAX_TICK)
+    return {slot: layout.saved_tick for slot, layout in layouts.items()}
 
 
 async def find_orphaned_slots(context: ApiContext, process_name: str, selection: str | None) -> set[SlotId]:

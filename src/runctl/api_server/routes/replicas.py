@@ -18,6 +18,7 @@ from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick
+from runctl.api_server.moved_slots import find_unread_moved_slots
 from runctl.api_server.removed_slots import find_orphaned_slots, find_unread_removed_slots
 from runctl.api_server.replica_epochs import read_current_replica
 from runctl.api_server.store_guard import StoreGuard
@@ -69,6 +70,8 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
             # if no other selected slot exists. Otherwise each restart would deliver that slot's last records again.
             positions = request.unread | stored_unread
             removed_slots = await find_unread_removed_slots(context, positions, Stream(request.stream))
+            if request.slots is None:
+                removed_slots |= await find_unread_moved_slots(context, replica.process, unread, Stream(request.stream))
             if replica.index == 0:
                 orphaned_slots = await find_orphaned_slots(context, replica.process.name, request.slots)
                 removed_slots |= orphaned_slots
