@@ -85,7 +85,7 @@ class TransitionPlan:
         return Stage(targets, awaited, min(deadlines, default=None), report)
 
     def _find_next_step(self, participant: Participant) -> tuple[StageKey, ProcessTarget] | None:
-        """Return the step's stage and the state after it, or None for a replica that the transition does not wait for."""
+        """Return the step's stage and the state after it, or None if the plan does not wait for the replica."""
         process, status, is_follower = participant
         if status.name in self._failures:
             return None
