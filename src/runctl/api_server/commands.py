@@ -221,7 +221,8 @@ async def _abandon_record(context: ApiContext, principal: Principal, request_id:
         else:
             refusal = replace(record, error_kind=CommandRefusedError.kind, error_message=_ABANDONED_MESSAGE)
             puts = {key: COMMANDS.encode(refusal)}
-        await context.store.commit(Transaction({**compares, key: revision}, puts))
+        # An older store may lack the record of a command that is in force.
+        await context.get_service(StoreGuard).commit_verified(Transaction({**compares, key: revision}, puts))
     raise OutcomeUnknownError("etcd did not confirm the transaction")
 
 

@@ -5,6 +5,7 @@ import pytest
 from runctl.api.errors import OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.replicas import CheckpointRequest
 from runctl.etcd.replica_tables import CHECKPOINTS
+from runctl.etcd.shift_tables import COMMANDS
 from runctl.model.ticks import MAX_TICK
 from runctl.protocol.membership import HighWaterMarks
 from tests.unit.api.test_checkpoints import place_replica
@@ -56,3 +57,12 @@ def test_checkpoint_with_unchanged_slots_needs_no_verified_store(api):
     replica.save_checkpoint(CheckpointRequest(live=True, unread=unread, state='{"count":2}'))
     checkpoint = replica.save_checkpoint(CheckpointRequest(live=True))
     assert (checkpoint.unread, checkpoint.state) == (unread, '{"count":2}')
+
+
+def test_older_store_abandons_no_request(api):
+    client = api.create_client(failover_timeout_s=0)
+    records = read_table(api, COMMANDS)
+    make_store_outdated(api)
+    with pytest.raises((UnavailableError, OutcomeUnknownError), match="older than the cluster"):
+        client.abandon_request("forgotten")
+    assert read_table(api, COMMANDS) == records

@@ -7,6 +7,7 @@ from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
 from runctl.controller.process import Controller
 from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.run.agent_specs import AgentSpecs
+from runctl.controller.run.command_cache import CommandCache
 from runctl.controller.run.processes.recovery import CheckpointCache
 from runctl.controller.run.term import RunTerm
 from runctl.controller.run.witness import RunWitness
@@ -30,6 +31,7 @@ class RunController(Controller[RunWitness]):
         # The checkpoints and the archive's losses, which no cell needs.
         self._own_mirror = Mirror(store, RUN_CONTROLLER_KEYS)
         self._checkpoints = CheckpointCache(self._own_mirror.get_view(CHECKPOINTS))
+        self._commands = CommandCache(store)
         self._agent_specs = AgentSpecs(self._membership, self._accept_agent_spec)
         self.add(GetCachedSpec, self._agent_specs.get_cached_spec)
         self.add(NodeExit, self._record_exit)
@@ -46,6 +48,7 @@ class RunController(Controller[RunWitness]):
             self._own_mirror,
             self._agent_specs,
             self._checkpoints,
+            self._commands,
         )
 
     def _register_member(self, connection: Connection, registration: Register) -> None:
@@ -71,6 +74,7 @@ class RunController(Controller[RunWitness]):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._own_mirror.run())
             group.create_task(self._agent_specs.run())
+            group.create_task(self._commands.run())
             await self.rollback_detector.follow_registry()
 
     async def _catch_up_with_term(self) -> None:

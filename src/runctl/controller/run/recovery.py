@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from runctl.controller.batching import merge_transactions
 from runctl.controller.run.agent_specs import AgentSpecs
+from runctl.controller.run.command_cache import CommandCache
 from runctl.controller.run.processes.recovery import ProcessRecovery
 from runctl.controller.run.witness import RunWitness
 from runctl.controller.servers.membership import Membership
@@ -66,6 +67,7 @@ class RunStateRecovery:
     _peers: PeerPool
     _specs: AgentSpecs
     _processes: ProcessRecovery
+    _commands: CommandCache
 
     def __post_init__(self) -> None:
         self._requests = self._store.mirror.get_view(RECOVERY)
@@ -131,9 +133,20 @@ class RunStateRecovery:
         if self._awaited_servers - self._skipped_servers:
             return False
         await self._collect_run_state_caches()
-        if not await self._processes.restore_checkpoints():
+        if not (await self._processes.restore_checkpoints() and await self._restore_results_and_alarms()):
             return False
         return self._detector.state.marks.spec_generation <= max(generation, self._specs.get_newest_spec().generation)
+
+    async def _restore_results_and_alarms(self) -> bool:
+        """Return whether the store has them all. The API accepts commands again once the control record is restored."""
+        try:
+            transactions = await self._commands.build_restoring_transactions()
+        except StoreUnavailableError as error:
+            logger.warning("cannot read the command results of the older store: %s", error)
+            return False
+        transactions += self._detector.build_alarm_transactions()
+        outcomes = await asyncio.gather(*map(self._store.batches.submit, transactions))
+        return all(outcome is Outcome.APPLIED for outcome in outcomes)
 
     async def _collect_run_state_caches(self) -> None:
         """This controller may have been down, or its disk may have gone back together with etcd's."""

@@ -13,6 +13,7 @@ from runctl.controller.run.alerts import AlertRecorder
 from runctl.controller.run.archive.reconciler import ArchiveReconciler
 from runctl.controller.run.cell_readiness import CellReadiness
 from runctl.controller.run.cells import CellMonitor
+from runctl.controller.run.command_cache import CommandCache
 from runctl.controller.run.declarations import DeclarationReconciler
 from runctl.controller.run.health import ServerHealth
 from runctl.controller.run.history_retention import HistoryPruner
@@ -77,6 +78,7 @@ class RunTerm(ActiveTerm):
         own_mirror: Mirror,
         agent_specs: AgentSpecs,
         checkpoints: CheckpointCache,
+        commands: CommandCache,
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
         self._network = node.network
@@ -90,7 +92,9 @@ class RunTerm(ActiveTerm):
         self._schedule_lag = ScheduleLagMonitor(store)
         self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))
         process_recovery = ProcessRecovery(store, membership, checkpoints)
-        self._recovery = RunStateRecovery(store, membership, witness, self._peers, agent_specs, process_recovery)
+        self._recovery = RunStateRecovery(
+            store, membership, witness, self._peers, agent_specs, process_recovery, commands
+        )
         self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = [
             lambda: list_disks(membership, store.directives)

@@ -9,7 +9,9 @@ from runctl.controller.rollback_detector import ObservedState, RollbackDetector
 from runctl.etcd.keys import Table
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.process_tables import REPLICA_EPOCH, REPLICAS
-from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError
+from runctl.etcd.shift_tables import ALARMS
+from runctl.etcd.store import STORE_RETRY_INTERVAL_S, StoreUnavailableError, Transaction
+from runctl.model.alarms import Alarm
 from runctl.model.control import ControlRecord, DumpRecord, RunRecord
 from runctl.model.processes import ReplicaRecord
 from runctl.model.run_state_cache import MAX_RECORD_COUNT, RecordT, RunStateCache, merge_records
@@ -26,10 +28,31 @@ class RunWitness(RollbackDetector):
         # A file of version 0.2.0 also has what is now remembered by the controllers of the cells.
         super().__init__(mirror, replace(state, marks=replace(state.marks, slot_version=0), losses={}))
         self._control_changed = Signal()
+        # The latched alarms that nobody has acknowledged. No condition would raise them again.
+        self._latched_alarms: dict[str, Alarm] = {}
 
     def add_listeners(self) -> None:
         super().add_listeners()
         self._mirror.get_view(REPLICAS).listeners.append(self._observe_replica)
+        self._mirror.get_view(ALARMS).listeners.append(self._observe_alarm)
+
+    def _observe_alarm(self, key: str, _old: Alarm | None, alarm: Alarm | None) -> None:
+        """Before its acknowledgement, only a rollback deletes a latched alarm or returns it to an earlier form."""
+        if alarm is None or _is_earlier_form(alarm, self._latched_alarms.get(key, alarm)):
+            return
+        if alarm.condition.is_latched and alarm.cleared_time is None and not alarm.acknowledged_by:
+            self._latched_alarms[key] = alarm
+        else:
+            self._latched_alarms.pop(key, None)
+
+    def build_alarm_transactions(self) -> list[Transaction]:
+        """Return one transaction for each latched alarm that the store lacks, or has in an earlier form."""
+        view = self._mirror.get_view(ALARMS)
+        return [
+            Transaction({key: view.get_revision(alarm.condition.key)}, {key: ALARMS.encode(alarm)})
+            for key, alarm in self._latched_alarms.items()
+            if key not in view.values or _is_earlier_form(view.values[key], alarm)
+        ]
 
     def _observe_replica(self, _key: str, _old: ReplicaRecord | None, replica: ReplicaRecord | None) -> None:
         self.add_marks([HighWaterMarks(replica_epoch=replica.epoch if replica else 0)])
@@ -96,3 +119,8 @@ class RunWitness(RollbackDetector):
         self._control_changed.notify()
         self._remember_records(control.runs.values(), control.dumps.values())
         super()._observe_control(_key, _old, control)
+
+
+def _is_earlier_form(alarm: Alarm, other: Alarm) -> bool:
+    """`change_count` starts at 1 again when a deleted alarm is raised again."""
+    return (alarm.raised_time, alarm.change_count) < (other.raised_time, other.change_count)
