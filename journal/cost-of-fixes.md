@@ -24,3 +24,19 @@ With `--set dump.duration_s=100`, three further pairs alternated with d9b29e1, w
 | Cores of the cluster | 12.4, 12.4, 12.8 | 12.8, 12.6, 12.8 |
 
 Settlement took about 0.35 s longer. Its cause was not examined.
+
+## Chaos on two cells
+
+`runctl bench chaos --profile two-cells --faults 100`, alternated three times between eb3f2df and f152be35 on a 32-core AMD EPYC virtual machine that ran nothing else.
+Each run had seeds 1, 2 and 3 at once, on ten cores each. Cores and memory were sampled once a second. The figures are the median and the range of nine trials.
+
+| Figure | eb3f2df | f152be35 |
+|---|---|---|
+| Trials with an unexpected loss, a healthy move or a failed audit | 0 | 0 |
+| Trials in which etcd grew by over 64 MiB | 9 | 7 |
+| Peak unsaved age | 3.6 s (2.6 to 4.7) | 3.1 s (2.2 to 4.4) |
+| Cores of the cluster | 6.8 (6.4 to 7.0) | 6.6 (6.1 to 7.2) |
+| Cores of the controllers | 2.0 (1.9 to 2.1) | 1.8 (1.7 to 2.0) |
+| Peak memory of an etcd member | 266 MiB (214 to 392) | 232 MiB (203 to 299) |
+
+No cost shows, and no gain: the ranges overlap, and each commit draws its own faults from a seed.

@@ -10,4 +10,8 @@
 | 9 | Nothing was lost, no healthy slot moved, and the audit passed. The peak unsaved age was 3.0 s. Only etcd's memory failed its limit. |
 
 A sampled profile of the cell controllers in the last trial had no dominant cost: writers' reports took 15%, assignments 9%, and logs, leases and summaries 6% each.
-The cause of the losses is not established, and release 0.3.0 was not run beside these trials.
+The cause of the losses is not established.
+
+The cluster turned out to use 6 to 7 cores on average in this benchmark, in 0.3.0 too, so the first two trials had less than it needs. With ten cores of their own,
+[nine trials of each release](cost-of-fixes.md#chaos-on-two-cells) lost nothing. One more, on 12 cores beside other clusters, lost only what its front-ends had lost, but gave one gap
+[a wrong reason](bug-blocked-fence-forgets-frontend-gap.md). In that trial, a cell controller also grew by 93 MiB, and the losses of a whole cell took 30 s to commit.
