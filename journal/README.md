@@ -187,6 +187,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-banner-safe-with-paused-partition](bug-banner-safe-with-paused-partition.md) | The banner said "Data is safe" while one of two partitions was paused |
 | [bug-blackout-forgets-transition](bug-blackout-forgets-transition.md) | A blackout with a rollback of the control servers forgot the last transition |
 | [bug-blank-notice-id-drops-alert](bug-blank-notice-id-drops-alert.md) | A notice with a blank ID made the mission's next one a duplicate |
+| [bug-blocked-fence-forgets-frontend-gap](bug-blocked-fence-forgets-frontend-gap.md) | A front-end's gap became `ring_overrun` while its fence waited for storage |
 | [bug-blocked-servers-prevent-loan](bug-blocked-servers-prevent-loan.md) | Room on servers that could not save prevented a loan |
 | [bug-cabled-frontend-clock-breaks-summary](bug-cabled-frontend-clock-breaks-summary.md) | A clock error of a cabled front-end made its cell unavailable |
 | [bug-cabled-slots-get-no-capacity](bug-cabled-slots-get-no-capacity.md) | Cabled slots got no owner beside spare capacity |
@@ -197,6 +198,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-chaos-calls-etcd-leader-a-leak](bug-chaos-calls-etcd-leader-a-leak.md) | Chaos reported an etcd member that became the leader as leaking files |
 | [bug-chaos-never-exhausts-a-cell](bug-chaos-never-exhausts-a-cell.md) | Chaos and the promise check had become weaker |
 | [bug-chaos-overruns-start-of-dump](bug-chaos-overruns-start-of-dump.md) | A front-end's gap at the start of a dump was recorded as `ring_overrun` |
+| [bug-checkpoint-in-older-store-repeats-slot](bug-checkpoint-in-older-store-repeats-slot.md) | A checkpoint in an older store made a follower count a slot's records twice |
 | [bug-clock-excursion-postdates-commands](bug-clock-excursion-postdates-commands.md) | After a corrected clock error, runs started an hour in the future |
 | [bug-clock-step-blinds-trigger](bug-clock-step-blinds-trigger.md) | After a corrected clock error, the trigger read nothing and was `healthy` |
 | [bug-clock-step-hides-dump-events](bug-clock-step-hides-dump-events.md) | After the cluster clock stepped back, processes got no dump events without etcd |
@@ -229,6 +231,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-drain-warning-ignores-cabling](bug-drain-warning-ignores-cabling.md) | The warnings of a drain ignored cabling |
 | [bug-drained-replica-stalls-rollout](bug-drained-replica-stalls-rollout.md) | A replica that stayed on a drained server stalled the rollout of the others |
 | [bug-drained-servers-isolate-controller](bug-drained-servers-isolate-controller.md) | With most servers drained and switched off, every run was refused |
+| [bug-drills-use-dump-reserve](bug-drills-use-dump-reserve.md) | Drills used up the dump reserve, so a real dump was lost |
 | [bug-dump-lacks-run-type](bug-dump-lacks-run-type.md) | A dump just after a run's start lacked that run's type |
 | [bug-dump-only-slots-look-healthy](bug-dump-only-slots-look-healthy.md) | A slot that only dumps request had no health |
 | [bug-dump-reserve-with-uneven-racks](bug-dump-reserve-with-uneven-racks.md) | With uneven racks, the reserve for two dumps did not hold one |
@@ -266,6 +269,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-follower-gets-gap-for-saved-data](bug-follower-gets-gap-for-saved-data.md) | A follower got a `not_requested` gap instead of saved data |
 | [bug-follower-lag-has-wrong-process](bug-follower-lag-has-wrong-process.md) | Each follower's lag was attributed to the process whose name sorts last |
 | [bug-follower-skips-added-slot](bug-follower-skips-added-slot.md) | A follower that was down skipped an added slot's first data |
+| [bug-follower-skips-moved-module](bug-follower-skips-moved-module.md) | A follower skipped the saved data of a module that moved to another partition |
 | [bug-follower-state-changes-type](bug-follower-state-changes-type.md) | `follower.state` changed the type of a subclass of `str` |
 | [bug-follower-stays-on-cut-off-server](bug-follower-stays-on-cut-off-server.md) | `follow_slots` never left an API server that could not reach storage |
 | [bug-follower-stays-without-controller](bug-follower-stays-without-controller.md) | A follower stayed with an API server that could not reach a controller |
@@ -276,6 +280,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-full-standby-delays-orphan](bug-full-standby-delays-orphan.md) | A full standby left a slot unsaved for 3 s |
 | [bug-halted-remedy-undoes-other-change](bug-halted-remedy-undoes-other-change.md) | The remedy of a halted rollout undid an unrelated change |
 | [bug-handover-exceeds-transaction](bug-handover-exceeds-transaction.md) | A handover from many large checkpoints exceeded etcd's transaction size |
+| [bug-held-alerts-overload-etcd](bug-held-alerts-overload-etcd.md) | Alerts that were accepted without a quorum overloaded etcd when it returned |
 | [bug-hung-agent-loses-dump](bug-hung-agent-loses-dump.md) | A hung agent cost a confirmed slot its whole dump |
 | [bug-hung-api-server-counts-as-working](bug-hung-api-server-counts-as-working.md) | A hung API server counted as working |
 | [bug-hung-disk-blocks-fences](bug-hung-disk-blocks-fences.md) | A disk whose syncs hung could not be retired |
@@ -285,11 +290,13 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-io-error-condemns-archive-copies](bug-io-error-condemns-archive-copies.md) | A transient I/O error marked intact archive copies as damaged |
 | [bug-isolated-slot-gets-no-loan](bug-isolated-slot-gets-no-loan.md) | A slot that needed its own process got no loan |
 | [bug-late-alert-loses-ticks-in-the-ring](bug-late-alert-loses-ticks-in-the-ring.md) | A late alert lost ticks that a writer had time to read |
+| [bug-late-benchmark-fault](bug-late-benchmark-fault.md) | A failover benchmark injected its fault after the dump |
 | [bug-late-overload-warning](bug-late-overload-warning.md) | `degraded` came after the first loss of an overload |
 | [bug-late-recording-hides-dump-losses](bug-late-recording-hides-dump-losses.md) | A dump that etcd recorded over 75 s late lacked its losses |
 | [bug-late-request-clears-listener-alarm](bug-late-request-clears-listener-alarm.md) | A late request could clear a listener's newer alarm for good |
 | [bug-late-restore-hides-loss](bug-late-restore-hides-loss.md) | A late restore listed a destroyed dump as complete |
 | [bug-lent-disk-has-no-dump-reserve](bug-lent-disk-has-no-dump-reserve.md) | A lent disk reserved nothing for its borrower's dumps |
+| [bug-live-follower-skips-rebuilt-run](bug-live-follower-skips-rebuilt-run.md) | A live follower got a saved run as `not_requested` during the recovery of an older store |
 | [bug-live-follower-told-saved-ticks-lost](bug-live-follower-told-saved-ticks-lost.md) | A live follower was told that saved ticks were lost |
 | [bug-live-follower-without-frontend-link](bug-live-follower-without-frontend-link.md) | One cut link between an API server and a front-end hid its slots from the trigger |
 | [bug-live-time-after-clock-correction](bug-live-time-after-clock-correction.md) | Live time was unknown after a corrected clock error |
@@ -313,6 +320,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-new-member-never-starts](bug-new-member-never-starts.md) | A server that had missed an `apply` never learned of it |
 | [bug-next-drops-deferred-pause](bug-next-drops-deferred-pause.md) | `run next` dropped a deferred pause |
 | [bug-next-with-configure-is-unconfirmed](bug-next-with-configure-is-unconfirmed.md) | `run next` succeeded before the writers knew of its run |
+| [bug-obsolete-copy-failure-alarm](bug-obsolete-copy-failure-alarm.md) | `storage_copy_failed` stayed raised for a copy that was no longer needed |
 | [bug-old-disk-with-replaced-members](bug-old-disk-with-replaced-members.md) | An old etcd disk whose members were replaced blocked the start for good |
 | [bug-old-held-alert-repeats-dump](bug-old-held-alert-repeats-dump.md) | A server that returned after 30 days repeated an alert |
 | [bug-old-installation-ends-run](bug-old-installation-ends-run.md) | A server of an earlier installation ended the open run and a dump |
@@ -338,6 +346,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-reads-answer-from-older-store](bug-reads-answer-from-older-store.md) | Reads answered from a store that had gone back |
 | [bug-reboot-batch-exceeds-capacity](bug-reboot-batch-exceeds-capacity.md) | A reboot drained more servers at once than the others could replace |
 | [bug-reboot-undrains-operator-drain](bug-reboot-undrains-operator-drain.md) | The end of a reboot undid an operator's drain |
+| [bug-recovery-adds-stream-to-removed-slot](bug-recovery-adds-stream-to-removed-slot.md) | A recovery gave a removed slot with one stream the logs of both |
 | [bug-recovery-applies-stale-bundle](bug-recovery-applies-stale-bundle.md) | Recovery applied the control servers' old bundle |
 | [bug-recovery-forgets-archived-losses](bug-recovery-forgets-archived-losses.md) | An archived, incomplete dump became complete after a recovery |
 | [bug-recovery-forgets-removed-slots](bug-recovery-forgets-removed-slots.md) | A recovery forgot removed slots, and their archive files were then deleted |
@@ -386,28 +395,34 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-restore-ends-open-run](bug-restore-ends-open-run.md) | A restore before the recovery ended the open run in the past |
 | [bug-restore-into-new-installation](bug-restore-into-new-installation.md) | A restore on a new installation left the logs empty |
 | [bug-restore-keeps-truncated-run](bug-restore-keeps-truncated-run.md) | A newer backup did not repair a run that an older one had truncated |
+| [bug-restore-omits-reused-numbers](bug-restore-omits-reused-numbers.md) | A restore omitted a real dump whose number was in use, and `release` deleted its file |
 | [bug-restore-revives-deleted-records](bug-restore-revives-deleted-records.md) | A restore revived a removed tag and a cleared loss |
 | [bug-restored-runs-are-not-loaded](bug-restored-runs-are-not-loaded.md) | Controllers and API servers never loaded restored runs |
 | [bug-resumed-writer-adopts-wrong-clock](bug-resumed-writer-adopts-wrong-clock.md) | A resumed writer adopted a wrong front-end clock |
 | [bug-resumed-writer-is-reported-as-not-saving](bug-resumed-writer-is-reported-as-not-saving.md) | Status reported a resumed writer as not saving |
+| [bug-resumed-writers-miss-peers](bug-resumed-writers-miss-peers.md) | Writers that restarted together without etcd did not know each other |
 | [bug-returned-archive-copy-is-ignored](bug-returned-archive-copy-is-ignored.md) | Archive files that were away for a few seconds stayed lost |
 | [bug-returned-file-cancels-no-indexed-loss](bug-returned-file-cancels-no-indexed-loss.md) | A returned archive file did not cancel a loss in the loss index |
 | [bug-returned-lost-node-is-no-source](bug-returned-lost-node-is-no-source.md) | A disk that was declared lost and worked again could not supply its data |
 | [bug-returned-owner-pauses-reads](bug-returned-owner-pauses-reads.md) | An owner read nothing for 2 s after a partition |
 | [bug-returning-disk-archives-ticks-twice](bug-returning-disk-archives-ticks-twice.md) | A returning archiver disk put a run into the archive twice |
 | [bug-returning-only-copy-deleted](bug-returning-only-copy-deleted.md) | A returning archiver's only copy of a dump was deleted |
+| [bug-returning-server-replaces-restored-configuration](bug-returning-server-replaces-restored-configuration.md) | A returning server replaced a restored configuration |
 | [bug-reused-name-deletes-old-file](bug-reused-name-deletes-old-file.md) | A file whose name was reused was deleted as a surplus copy |
 | [bug-reverted-scaling-repeats-records](bug-reverted-scaling-repeats-records.md) | Reverting `replicas` made one replica's state count records twice |
 | [bug-revocation-not-written-back](bug-revocation-not-written-back.md) | A revocation that etcd had lost never reached a new API server |
 | [bug-revoked-token-commits](bug-revoked-token-commits.md) | A revoked token committed commands |
 | [bug-revoked-token-reads](bug-revoked-token-reads.md) | A returning API server served reads to a revoked token |
 | [bug-revoking-admin-revokes-replacement](bug-revoking-admin-revokes-replacement.md) | Revoking `admin` after the phase `prepare` also revoked its replacement |
+| [bug-rollback-drops-loss-alarms](bug-rollback-drops-loss-alarms.md) | A rollback of etcd removed unacknowledged `data_lost` alarms |
+| [bug-rollback-forgets-command-results](bug-rollback-forgets-command-results.md) | After a rollback of etcd, a repeated request ID applied its command again |
 | [bug-rollback-forgets-loan](bug-rollback-forgets-loan.md) | After a rollback, a lender could fill room that it had lent |
 | [bug-rollback-forgets-losses](bug-rollback-forgets-losses.md) | A rollback of etcd and the controllers' disks forgot unarchived losses |
 | [bug-rollback-loses-release](bug-rollback-loses-release.md) | After a rollback, a released run was listed as lost |
 | [bug-rollback-reports-released](bug-rollback-reports-released.md) | After a rollback, intact data was called released |
 | [bug-rollback-revives-drains](bug-rollback-revives-drains.md) | A rollback of etcd put ended drains back in force |
 | [bug-rollback-revives-replica-epoch](bug-rollback-revives-replica-epoch.md) | A rollback that forgot only a move left the trigger with a refused epoch |
+| [bug-rollback-trusts-writers-reports](bug-rollback-trusts-writers-reports.md) | Just after a rollback, a run could show nothing pending without evidence |
 | [bug-rollout-with-more-slots-halts](bug-rollout-with-more-slots-halts.md) | A working version that followed more slots always failed its rollout |
 | [bug-rollover-stale-override](bug-rollover-stale-override.md) | A rollover started runs with parameters that their type refuses |
 | [bug-rollover-times-out-processes](bug-rollover-times-out-processes.md) | `run next` timed out on processes that kept their `transition_timeout_s` |
@@ -454,10 +469,12 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-unknown-cell-shown-as-zero](bug-unknown-cell-shown-as-zero.md) | A cell without a controller was shown as zero and down |
 | [bug-unknown-cell-suppresses-alarms](bug-unknown-cell-suppresses-alarms.md) | While one cell was off, no alarm cleared |
 | [bug-unknown-move-is-called-refused](bug-unknown-move-is-called-refused.md) | A `move` that was reported as refused moved slots |
+| [bug-unknown-time-begins-early](bug-unknown-time-begins-early.md) | The unknown time of an outage began over 2 s early |
 | [bug-unreadable-agent-cache](bug-unreadable-agent-cache.md) | A read error on `agent.json.gz` ended every new agent |
 | [bug-unreadable-backlog-delays-trigger](bug-unreadable-backlog-delays-trigger.md) | An unreadable archived range delayed every batch of a follower |
 | [bug-unreadable-file-delays-later-files](bug-unreadable-file-delays-later-files.md) | One unreadable archive file delayed a follower's later files |
 | [bug-uptime-counts-time-before-existence](bug-uptime-counts-time-before-existence.md) | Uptime counted the time before a slot or the cluster existed |
+| [bug-verify-calls-returned-file-lost](bug-verify-calls-returned-file-lost.md) | `verify` called a returned archive file lost while it was being checked |
 | [bug-verify-fails-after-controller-change](bug-verify-fails-after-controller-change.md) | `verify` reported a violation just after a change of run controller |
 | [bug-version-good-before-replay](bug-version-good-before-replay.md) | A version that never finished `configure` became the good version |
 | [bug-webhook-misses-short-alarm](bug-webhook-misses-short-alarm.md) | The webhook missed the raising of a short alarm |
