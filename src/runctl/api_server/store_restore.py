@@ -4,7 +4,6 @@ Leases, extents, trims and the catalogue are left out, because the controller re
 locks, alarms and directives, which describe a past moment. Of the catalogue, only the off-site marks are restored.
 """
 
-import time
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
@@ -146,10 +145,6 @@ async def plan_restore(
         current = None if (value := stored[key].value) is None else table.decode(value)
         if table is CONTROL:
             record = control
-        elif table is SPEC and current is None:
-            # This installation captures with it from now on. A server of the old one may return with a generation from
-            # after the backup, whose removals of servers and slots nobody has checked against that data.
-            record = replace(record, applied_time=max(time.time(), record.applied_time))
         elif table is TOKENS:
             record = record | (current or {}) | {digest: token for digest, token in record.items() if token.revoked_by}
         elif table in (RUNS, DUMPS):

@@ -3,12 +3,11 @@ import stat
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from runctl.api.errors import ApiError, UnavailableError
 from runctl.api.schemas.store import MAX_RESTORED_KEY_COUNT
 from runctl.etcd.backup import decode_backup, encode_backup
-from runctl.etcd.keys import EVENTS, LOSSES, SPEC
+from runctl.etcd.keys import EVENTS, LOSSES
 from runctl.etcd.store import Snapshot, Transaction
 from runctl.model.control import ControlRecord, RunRecord, RunSettings, RunState
 from runctl.model.events import Event
@@ -53,9 +52,6 @@ def test_backup_refills_an_empty_store(api, run_command, backup_path):
     assert api.client.restore_store(backup_path, dry_run=True).restored_key_count == len(values)
     assert not api.store.entries
     assert run_command("store", "restore", backup_path).exit_code == 0
-    [spec], backup_spec = read_table(api, SPEC), SPEC.decode(values[SPEC.prefix])
-    assert spec.applied_time > backup_spec.applied_time
-    values[SPEC.prefix] = SPEC.encode(replace(backup_spec, applied_time=spec.applied_time))
     assert values.items() <= {key: entry.value for key, entry in api.store.entries.items()}.items()
     assert operator.get_config() == config
 
