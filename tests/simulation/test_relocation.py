@@ -1,16 +1,20 @@
 """A slot that fits only on servers that are full gets their room, if the slots there can go elsewhere."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from runctl.etcd.keys import EVENTS, LOSSES
+from runctl.model.capacity import Resource
 from runctl.model.health import Health
 from runctl.model.spec import PlacementSpec
+from runctl.protocol.capacity import MeasuredRates
 from tests.simulation.health_checks import run_health_script, sample_health
 from tests.simulation.lending import monitor_capacity
 from tests.simulation.scenario import run_script, wait_until
+from tests.simulation.test_bandwidth_limits import SLOT_BYTES_PER_S
 from tests.simulation.test_cell_growth import apply_spec
 from tests.simulation.test_excluded_capacity import cut_power, exclude_slots, list_owned_slots
 from tests.simulation.virtual_cluster import scale_spec
@@ -61,3 +65,41 @@ def test_excluded_slot_without_an_owner_is_a_risk_only_if_dumps_request_it(appli
             assert Health.DEGRADED not in [item.health for item in conditions]
 
     run_health_script(play_script, edit_spec=cable_last_slot)
+
+
+def limit_first_server(spec):
+    """Slot 0 is cabled to r0 and uses all its bandwidth. The other slots fill all other servers."""
+    spec = label_servers(spec, ["r0"])
+    server_count = sum(server.slot_capacity > 0 for server in spec.servers)
+    spec = scale_spec(spec, server_count, 1)
+    fast_slot = replace(spec.slots[0], raw_bytes_per_s=5 * SLOT_BYTES_PER_S, placement=CABLING)
+    slow_slots = (replace(slot, raw_bytes_per_s=SLOT_BYTES_PER_S) for slot in spec.slots[1:])
+    servers = (
+        replace(server, slot_capacity=3, bandwidth_bytes_per_s=fast_slot.dump_bytes_per_s)
+        if server.name == "r0"
+        else server
+        for server in spec.servers
+    )
+    return replace(spec, servers=tuple(servers), slots=(fast_slot, *slow_slots))
+
+
+def test_slot_that_apply_adds_gets_the_bandwidth_of_an_exchanged_slot(monkeypatch):
+    # The rate probe would measure the real machine.
+    monkeypatch.setattr(
+        "runctl.capacity.probes.measure_rates", AsyncMock(return_value=MeasuredRates({Resource.NETWORK: 1e9}))
+    )
+
+    async def play_script(cluster, operator):
+        monitor_capacity(cluster)
+        spec = cluster.spec
+        assert list_owned_slots(cluster, "readout-r0-0") == {0}
+        added = replace(spec.slots[1], slot=len(spec.slots))
+        slots = (replace(spec.slots[0], placement=None), *spec.slots[1:], added)
+        await cluster.extend_cluster(await apply_spec(cluster, operator, replace(spec, slots=slots)))
+        await asyncio.sleep(2)
+        assert added.slot in list_owned_slots(cluster, "readout-r0-0")
+        await asyncio.sleep(spec.ring_depth_s)
+        assert sum(cluster.read_slot_record(slot.slot).move_count for slot in spec.slots) == 2
+        assert not cluster.read_table(LOSSES)
+
+    run_script(play_script, edit_spec=limit_first_server)

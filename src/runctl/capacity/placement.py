@@ -82,13 +82,17 @@ class Candidate:
         """Return whether the process can own `load` too."""
         return self._can_add(load, self.slot_loads, self._list_sibling_loads())
 
+    def can_accept_alone(self, load: SlotLoad) -> bool:
+        """Return whether the process could own `load` if it and its siblings had no other slots."""
+        return self._can_add(load, [], [])
+
     def can_save(self, load: SlotLoad, other_loads: Sequence[SlotLoad], sibling_loads: Sequence[SlotLoad] = ()) -> bool:
         """Return whether the process can save `load` beside its own slots and `other_loads`, without owning it.
 
         `sibling_loads` are what the siblings would then save beside their own slots.
         """
         if load.is_excluded:
-            return self._can_add(load, [], [])
+            return self.can_accept_alone(load)
         loads = list_included_loads([*self.slot_loads, *other_loads])
         return self._can_add(load, loads, list_included_loads([*self._list_sibling_loads(), *sibling_loads]))
 
