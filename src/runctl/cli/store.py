@@ -46,5 +46,6 @@ def restore_store(
     lines = [f"{verb} {format_count(result.restored_key_count, 'key')}. Records that the store already has are kept."]
     for item in result.renumbered:
         outcome = "would be listed under another number" if dry_run else f"is {item.kind} {item.number}"
-        lines.append(f"The store has a different {item.kind} {item.backup_number}, so that of the backup {outcome}.")
+        cause = f"The store has a different {item.kind} {item.backup_number}, or has this one under another number"
+        lines.append(f"{cause}, so that of the backup {outcome}.")
     print_result(result, "\n".join(lines))

@@ -1,10 +1,11 @@
 """Gives a run or dump of a backup another number, if the store uses its number for a different one.
 
 A new installation counts from 1 until its first restore. Its own records keep their numbers, because they may be open,
-and because processes and clients have been given those numbers.
+and because processes and clients have been given those numbers. A later backup therefore has some records under other
+numbers than an earlier one, and a restore of both must add each once.
 """
 
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -40,33 +41,49 @@ def is_same_capture(record: CaptureRecord, other: CaptureRecord) -> bool:
     return False
 
 
+def _get_origin(record: CaptureRecord) -> Hashable:
+    """Return a value that never changes in `record`, and that no other run or dump has.
+
+    This is stricter than `is_same_capture`: two acceptances of one alert can start two dumps that overlap.
+    """
+    if isinstance(record, RunRecord):
+        return record.partition, record.start_tick
+    return tuple((alert.key, alert.accepted_tick) for alert in record.alerts[:1]) or record.number
+
+
 async def choose_new_numbers(
     store: Store, records: BackupRecords, stored: Mapping[str, Entry], control: ControlRecord
 ) -> dict[str, int]:
-    """Return the new number for each key of a run or dump in `records` under which `stored` has a different one.
+    """Return the new number for the key of each run or dump in `records` that cannot keep its own.
 
-    That is the number which an earlier restore gave it, or else one above the counter in `control`.
+    That is the number under which the store already has it. Otherwise, if `stored` has a different record under its
+    key, it is one above the counter in `control`.
     """
     new_numbers: dict[str, int] = {}
     counters: dict[Table[Any], int] = {RUNS: control.last_run_number, DUMPS: control.last_dump_number}
     for table, last_number in counters.items():
         captures = {key: record for key, (record_table, record) in records.items() if record_table is table}
-        conflicts = {
+        unmatched = {
             key: record
             for key, record in sorted(captures.items())
-            if (value := stored[key].value) and not is_same_capture(record, table.decode(value))
+            if not ((value := stored[key].value) and is_same_capture(record, table.decode(value)))
         }
-        if not conflicts:
+        if not unmatched:
             continue
         entries, _ = await store.get_range(table.prefix, table.prefix_end, timeout_s=LIST_TIMEOUT_S)
         others = [table.decode(value) for _, value, _ in entries if value]
+        numbers_by_origin = {_get_origin(other): other.number for other in others}
         last_number = max(last_number, *(record.number for record in (*captures.values(), *others)))
         # A server that returns later may remember the runs and dumps that followed the backup.
         last_number += SKIPPED_NUMBER_COUNT
-        for key, record in conflicts.items():
-            new_numbers[key] = next((other.number for other in others if is_same_capture(record, other)), 0)
-            if not new_numbers[key]:
-                new_numbers[key] = last_number = last_number + 1
+        for key, record in unmatched.items():
+            number = numbers_by_origin.get(_get_origin(record))
+            if number is None and stored[key].value:
+                number = next((other.number for other in others if is_same_capture(record, other)), None)
+                if number is None:
+                    number = last_number = last_number + 1
+            if number is not None and number != record.number:
+                new_numbers[key] = number
     return new_numbers
 
 

@@ -95,3 +95,32 @@ def test_dump_that_was_extended_after_the_backup_keeps_its_number(api, tmp_path)
     put_captures(api, [], [extended])
     assert api.client.restore_store(tmp_path / "backup").renumbered == []
     assert read_table(api, DUMPS) == [extended]
+
+
+@pytest.mark.parametrize("page_size", [3, 1000])
+def test_records_that_two_backups_number_differently_are_restored_once(api, tmp_path, monkeypatch, page_size):
+    monkeypatch.setattr(store_client, "MAX_RESTORED_KEY_COUNT", page_size)
+    old_dump, new_dump = build_dump(1, 100), build_dump(1, 900, is_drill=True)
+    put_captures(api, [OLD_RUN], [old_dump])
+    back_up_and_delete_history(api, tmp_path / "old")
+    put_captures(api, [NEW_RUN], [new_dump])
+    api.client.restore_store(tmp_path / "old")
+    put_values(api, {RUN_TAGS.build_key(12): RUN_TAGS.encode(RunTagRecord("bad", "noise", "test"))})
+    back_up_and_delete_history(api, tmp_path / "new")
+    put_captures(api, [], [])
+
+    for name in ("old", "new", "old", "new"):
+        api.client.restore_store(tmp_path / name)
+    runs, dumps = read_table(api, RUNS), read_table(api, DUMPS)
+    assert [replace(run, number=1) for run in runs] == [OLD_RUN, NEW_RUN]
+    assert [replace(dump, number=1) for dump in dumps] == [old_dump, new_dump]
+    assert {run.number: run.tag for run in api.client.list_runs() if run.tag} == {1: "bad"}
+
+
+def test_overlapping_dump_of_a_second_acceptance_of_an_alert_is_restored(api, tmp_path):
+    dumps = [build_dump(1, 100), build_dump(2, 150)]
+    put_captures(api, [], dumps)
+    back_up_and_delete_history(api, tmp_path / "backup")
+    put_captures(api, [], dumps[:1])
+    assert api.client.restore_store(tmp_path / "backup").renumbered == []
+    assert read_table(api, DUMPS) == dumps

@@ -34,7 +34,7 @@ class RestoreRequest(RequestModel):
 
 
 class RenumberedRecord(ResponseModel):
-    """A run or dump of a backup, whose number the store uses for a different one."""
+    """A run or dump of a backup, whose number the store uses for a different one, or that it has under another."""
 
     kind: Literal["run", "dump"]
     backup_number: int
