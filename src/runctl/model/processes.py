@@ -138,8 +138,17 @@ def find_followed_partition(spec: ClusterSpec, process: ProcessSpec) -> str | No
 
 
 def find_process_modules(spec: ClusterSpec, versions: Iterable[ProcessSpec]) -> tuple[str, ...] | None:
-    """Return the modules of the partitions that `versions` name, or None if one of them belongs to all partitions."""
-    if None in (names := {version.partition for version in versions}):
+    """Return the modules of the partitions that `versions` name, or None if one of them belongs to all partitions.
+
+    A version can outlive its partition, as in the rollout after a rename. It then has the declared version's modules.
+    """
+    declared = {process.name: process.partition for process in spec.processes}
+    valid_names = {None, *(partition.name for partition in spec.partitions)}
+    names = {
+        version.partition if version.partition in valid_names else declared.get(version.name, version.partition)
+        for version in versions
+    }
+    if None in names:
         return None
     return tuple(module for partition in spec.partitions if partition.name in names for module in partition.modules)
 

@@ -145,3 +145,17 @@ def test_token_without_a_partition_gets_the_share_of_the_declared_version(api):
     key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
     replica = api.create_client(sign_replica_token(key, ReplicaClaims("dqm-0", 1, "viewer")))
     assert replica.get_slot_share().unread.keys() == share.unread.keys()
+
+
+def test_replica_whose_partition_was_renamed_keeps_its_slots_and_positions(api):
+    def rename_partition(config):
+        config["partitions"][1]["name"] = config["processes"][0]["partition"] = "north"
+
+    api.apply_edit(declare_partitions)
+    replica = place_replica(api, 1, replace(api.spec.processes[0], partition="west"))
+    unread = {slot: [(10, MAX_TICK)] for slot in replica.save_checkpoint(CheckpointRequest()).unread}
+    request = CheckpointRequest(unread=unread, state="{}")
+    assert replica.save_checkpoint(request).unread == unread != {}
+    api.apply_edit(rename_partition)
+    assert replica.save_checkpoint(request).unread == unread
+    assert replica.get_slot_share().unread.keys() == unread.keys()
