@@ -28,7 +28,7 @@ from runctl.model.ticks import Tick, to_seconds, to_ticks
 from runctl.node.held_alerts import CALL_TIMEOUT_S
 from runctl.node.signals import Signal
 from runctl.protocol.runs import AlertLookup, LookUpAlert
-from runctl.runs.alert_commit import commit_alert, commit_alerts, commit_held_alerts
+from runctl.runs.alert_commit import AttemptLimitError, commit_alert, commit_alerts, commit_held_alerts
 from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
@@ -45,6 +45,8 @@ LOOKUP_DELAY_S = 0.05
 RECORD_TIMEOUT_S = 1.25
 # Longer than a failover, so that a slot whose writer has just failed is confirmed by its successor.
 CONFIRMATION_TIMEOUT_S = 1.5
+# An alert's attempts before it joins the batch. With two, one conflict does not make it wait for other alerts.
+UNBATCHED_ATTEMPT_COUNT = 2
 
 TokenCheck = Callable[[], Awaitable[object]]
 
@@ -104,7 +106,7 @@ class AlertDispatcher:
         self._delivery = context.get_service(WindowDelivery)
         self._known_alerts = KnownAlerts(context.mirror)
         self._recordings: dict[tuple[str, bool], tuple[PendingAlert, asyncio.Task[AlertRecord | None]]] = {}
-        # The admitted alerts whose first attempt has failed.
+        # The admitted alerts whose unbatched attempts have failed.
         self._retries: dict[PendingAlert, asyncio.Future[AlertRecord]] = {}
         self._retry_requested = Signal()
 
@@ -224,14 +226,16 @@ class AlertDispatcher:
             del self._recordings[key]
 
     async def _record_alert(self, pending: PendingAlert) -> AlertRecord | None:
-        """Retry until the window has ended. The first attempt waits for no other alert."""
+        """Retry until the window has ended. The first UNBATCHED_ATTEMPT_COUNT attempts wait for no other alert."""
         context, alert = self._context, pending.get_alert()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
-                with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
+                try:
                     commit = partial(self._commit_unless_replaced, {pending: alert})
-                    return await commit_alert(context.mirror, commit, context.spec, alert)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                    return await commit_alert(context.mirror, commit, context.spec, alert, UNBATCHED_ATTEMPT_COUNT)
+                except (AcceptanceReplacedError, StoreUnavailableError) as error:
+                    if not isinstance(error, AttemptLimitError):
+                        await asyncio.sleep(RETRY_INTERVAL_S)
                 await pending.admitted.wait()
                 self._retries[pending] = asyncio.get_running_loop().create_future()
                 self._retry_requested.notify()

@@ -21,6 +21,10 @@ _DUMP_PAGE_SIZE = 100
 MAX_BATCH_SIZE = 50
 
 
+class AttemptLimitError(StoreUnavailableError):
+    """No attempt is known to have applied, normally because other commits changed the control key."""
+
+
 async def commit_held_alerts(
     mirror: Mirror,
     commit: Callable[[Transaction], Awaitable[TransactionResult]],
@@ -60,9 +64,10 @@ async def commit_alert(
     commit: Callable[[Transaction], Awaitable[TransactionResult]],
     spec: ClusterSpec,
     alert: Alert,
+    max_attempt_count: int = MAX_ATTEMPT_COUNT,
 ) -> AlertRecord:
     """Return the record of the alert's ID, or raise StoreUnavailableError. `spec` applies if etcd holds none."""
-    return (await _commit_batch(mirror, commit, spec, [alert]))[alert]
+    return (await _commit_batch(mirror, commit, spec, [alert], max_attempt_count))[alert]
 
 
 async def commit_alerts(
@@ -83,10 +88,11 @@ async def _commit_batch(
     commit: Callable[[Transaction], Awaitable[TransactionResult]],
     spec: ClusterSpec,
     alerts: Sequence[Alert],
+    max_attempt_count: int = MAX_ATTEMPT_COUNT,
 ) -> dict[Alert, AlertRecord]:
     spec_view = mirror.get_view(SPEC)
     alert_keys = {build_alert_key(*alert.key) for alert in alerts}
-    for _ in range(MAX_ATTEMPT_COUNT):
+    for _ in range(max_attempt_count):
         mirrored = mirror.get_view(CONTROL).get()
         control_entry, *entries = (await mirror.store.get_keys([CONTROL.build_key(), *sorted(alert_keys)])).entries
         control = CONTROL.decode(control_entry.value) if control_entry.value else None
@@ -113,7 +119,7 @@ async def _commit_batch(
         transaction = change.build_transaction(control_entry.revision, spec_view.get_revision())
         if (await commit(transaction)).outcome is Outcome.APPLIED:
             return records
-    raise StoreUnavailableError(f"alert {alerts[0].id!r} was not recorded in {MAX_ATTEMPT_COUNT} attempts")
+    raise AttemptLimitError(f"alert {alerts[0].id!r} was not recorded in {max_attempt_count} attempts")
 
 
 def _choose_alert_id(alert: Alert, records_by_key: Mapping[str, AlertRecord]) -> str:

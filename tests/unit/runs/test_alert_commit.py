@@ -60,3 +60,27 @@ async def test_batches_give_the_same_records_as_one_transaction_per_alert(record
     assert await commit_alerts(batched, batched.commit, SPEC, alerts) == expected
     assert batched.store.revision - revision <= 3
     assert batched.get_view(CONTROL).get().dumps == serial.get_view(CONTROL).get().dumps
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        (0, 1, 2),
+        pytest.param(
+            (2, 0, 1),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an alert extends only one of the dumps that it overlaps"
+            ),
+        ),
+    ],
+)
+@run_in_loop
+async def test_overlapping_alerts_form_one_dump_in_any_order(order):
+    """After an outage, an API server can record the last alert before the run controller records the earlier ones."""
+    first = build_alert(SPEC, "0", "source", None, to_ticks(100), False)
+    interval_ticks = (first.stop_tick - first.start_tick) * 2 // 3
+    mirror = Mirror(MemoryStore(), build_prefix_range(LIVE_PREFIX))
+    for index in order:
+        alert = build_alert(SPEC, str(index), "source", None, first.accepted_tick + index * interval_ticks, False)
+        await commit_alert(mirror, mirror.commit, SPEC, alert)
+    assert len(mirror.get_view(CONTROL).get().dumps) == 1
