@@ -184,6 +184,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-bad-manifest](bug-bad-manifest.md) | One bad manifest stopped an archiver, or condemned an intact copy |
 | [bug-bad-sector-fails-storage-node](bug-bad-sector-fails-storage-node.md) | One bad sector failed a storage node at every start |
 | [bug-bandwidth-divided-among-processes](bug-bandwidth-divided-among-processes.md) | A slot that fitted every server's bandwidth got no owner |
+| [bug-bandwidth-limits-leave-slots-unplaced](bug-bandwidth-limits-leave-slots-unplaced.md) | With bandwidth limits, an accepted `apply` left slots without an owner |
 | [bug-banner-safe-with-paused-partition](bug-banner-safe-with-paused-partition.md) | The banner said "Data is safe" while one of two partitions was paused |
 | [bug-blackout-forgets-transition](bug-blackout-forgets-transition.md) | A blackout with a rollback of the control servers forgot the last transition |
 | [bug-blank-notice-id-drops-alert](bug-blank-notice-id-drops-alert.md) | A notice with a blank ID made the mission's next one a duplicate |
@@ -274,6 +275,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-follower-stays-on-cut-off-server](bug-follower-stays-on-cut-off-server.md) | `follow_slots` never left an API server that could not reach storage |
 | [bug-follower-stays-without-controller](bug-follower-stays-without-controller.md) | A follower stayed with an API server that could not reach a controller |
 | [bug-forgotten-token-works-in-election](bug-forgotten-token-works-in-election.md) | A token that a rollback had invalidated worked in each etcd election |
+| [bug-frequent-alerts-block-commands](bug-frequent-alerts-block-commands.md) | Frequent alerts block commands while etcd is slow (partly fixed) |
 | [bug-frontend-latency-counts-as-backlog](bug-frontend-latency-counts-as-backlog.md) | A permitted front-end latency disabled auxiliary writers |
 | [bug-frontend-outage-called-storage-lost](bug-frontend-outage-called-storage-lost.md) | Chaos on 0.2.0 recorded 3.58 s as `storage_lost` |
 | [bug-frozen-api-loss-is-alert-late](bug-frozen-api-loss-is-alert-late.md) | Ticks that a frozen API server delayed were `alert_late` |
@@ -281,6 +283,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-halted-remedy-undoes-other-change](bug-halted-remedy-undoes-other-change.md) | The remedy of a halted rollout undid an unrelated change |
 | [bug-handover-exceeds-transaction](bug-handover-exceeds-transaction.md) | A handover from many large checkpoints exceeded etcd's transaction size |
 | [bug-held-alerts-overload-etcd](bug-held-alerts-overload-etcd.md) | Alerts that were accepted without a quorum overloaded etcd when it returned |
+| [bug-held-alerts-split-dump](bug-held-alerts-split-dump.md) | Overlapping alerts of an etcd outage can become two overlapping dumps (open) |
 | [bug-hung-agent-loses-dump](bug-hung-agent-loses-dump.md) | A hung agent cost a confirmed slot its whole dump |
 | [bug-hung-api-server-counts-as-working](bug-hung-api-server-counts-as-working.md) | A hung API server counted as working |
 | [bug-hung-disk-blocks-fences](bug-hung-disk-blocks-fences.md) | A disk whose syncs hung could not be retired |
@@ -373,6 +376,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-removed-slot-follower](bug-removed-slot-follower.md) | Following a slot that the configuration has removed |
 | [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
 | [bug-removed-witnesses](bug-removed-witnesses.md) | An outage became `ring_overrun` once a writer's first witnesses were removed |
+| [bug-renamed-partition-empties-share](bug-renamed-partition-empties-share.md) | Renaming a partition left a follower's old replicas without slots |
 | [bug-repair-pass-waits-for-each-log](bug-repair-pass-waits-for-each-log.md) | `storage_unreadable` and repair waited for a busy controller's backlog once for each log |
 | [bug-repair-test-omitted-health](bug-repair-test-omitted-health.md) | The test of three replicas no longer required `at_risk` |
 | [bug-repair-waits-for-hung-target](bug-repair-waits-for-hung-target.md) | Repair waited for a wiped node that took no copy |
@@ -392,6 +396,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-restarted-writers-wait-for-slots](bug-restarted-writers-wait-for-slots.md) | Restarted writers waited for their slots |
 | [bug-restore-disables-new-installation](bug-restore-disables-new-installation.md) | A restore disabled an installation with other control servers |
 | [bug-restore-drops-configuration-history](bug-restore-drops-configuration-history.md) | After `apply` and `restore` on a new installation, old runs named other configurations |
+| [bug-restore-duplicates-renumbered-records](bug-restore-duplicates-renumbered-records.md) | Two backups restored a renumbered run and dump twice |
 | [bug-restore-ends-open-run](bug-restore-ends-open-run.md) | A restore before the recovery ended the open run in the past |
 | [bug-restore-into-new-installation](bug-restore-into-new-installation.md) | A restore on a new installation left the logs empty |
 | [bug-restore-keeps-truncated-run](bug-restore-keeps-truncated-run.md) | A newer backup did not repair a run that an older one had truncated |
@@ -407,7 +412,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-returned-owner-pauses-reads](bug-returned-owner-pauses-reads.md) | An owner read nothing for 2 s after a partition |
 | [bug-returning-disk-archives-ticks-twice](bug-returning-disk-archives-ticks-twice.md) | A returning archiver disk put a run into the archive twice |
 | [bug-returning-only-copy-deleted](bug-returning-only-copy-deleted.md) | A returning archiver's only copy of a dump was deleted |
-| [bug-returning-server-replaces-restored-configuration](bug-returning-server-replaces-restored-configuration.md) | A returning server replaced a restored configuration |
+| [bug-returning-server-replaces-restored-configuration](bug-returning-server-replaces-restored-configuration.md) | A returning server replaces a restored configuration (open) |
 | [bug-reused-name-deletes-old-file](bug-reused-name-deletes-old-file.md) | A file whose name was reused was deleted as a surplus copy |
 | [bug-reverted-scaling-repeats-records](bug-reverted-scaling-repeats-records.md) | Reverting `replicas` made one replica's state count records twice |
 | [bug-revocation-not-written-back](bug-revocation-not-written-back.md) | A revocation that etcd had lost never reached a new API server |
