@@ -142,8 +142,8 @@ except where this one differs. It ran no real cluster, so the verdicts on `clust
 
 | File | Change | Verdict |
 |---|---|---|
-| `cluster/store/test_archive_recovery.py` | After it failed once, `wait_until_dump_is_restored` also waits until no tick is pending | **Weaker, not restored.** Ticks may be pending while a returned copy is checked. But in those seconds `verify` says "was lost with archive file", and no test shows that now. |
-| `cluster/cells/test_failures.py` | Waits for the dump's number after a plain `send_alert` | **Weaker, not restored.** `check_row_loss_in_dump` accepts any reply without a number. It needs `send_checked_alert`, like the other tests. |
+| `cluster/store/test_archive_recovery.py` | After it failed once, `wait_until_dump_is_restored` also waits until no tick is pending | **Weaker, restored** in 2257d20c. The wait hid that `verify` said "was lost with archive file" while a returned copy was checked. Its first report must be right again. |
+| `cluster/cells/test_failures.py` | Waits for the dump's number after a plain `send_alert` | **Weaker, restored.** `check_row_loss_in_dump` accepted any reply without a number. It now uses `send_checked_alert`. |
 | `unit/api/test_checkpoints.py` | A store without `replica_epoch` no longer refuses a replica | Was wrong: a store from before the first placement looks the same. **The replacement was weaker, and is restored:** it dropped the replica that 0.3.0 had removed. `simulation/test_replica_epoch.py` requires the controller to cover it, and fails without that code. |
 | `simulation/test_idle_writers.py` | Three cases instead of one | Was wrong, and is as strict. One case has the original delay, help delay and assertion. |
 | `cluster/test_overload_health.py` | A status without a headroom counts with the lowest possible one | Was wrong, and is as strict. Every original assertion again covers every status. |
@@ -201,11 +201,11 @@ Another independent model reviewer read these changes and ran no test.
 
 | File | Change | Verdict |
 |---|---|---|
-| `cluster/store/test_archive_recovery.py` | Waits up to 10 s for run 2's pending ticks after a rollback, instead of requiring them in the first answer | Was wrong, for the reason below. Stricter for `stop_tick` and `lost_ticks`, which every answer must have right. **Weaker before the first fence:** it accepts `pending_ticks=0` for any cause. `test_settled_dump_is_pending_while_its_logs_are_rebuilt` in `unit/api/test_run_commands.py` covers that interval, for a dump and with a stub controller. Only a stall of about 10 s can fail it spuriously, because the ticks stay pending until the archivers return. |
-| `cluster/store/test_process_recovery.py` | Reads the conditions from a status without `controller_unavailable` | Was wrong. The assertion is the same, and stricter for `is_halted=False`. `store_unavailable` replaces that key when etcd is unavailable too, so such a status still passes the filter. `OUTAGE_KEYS` has both keys. |
+| `cluster/store/test_archive_recovery.py` | Waits up to 10 s for run 2's pending ticks after a rollback, instead of requiring them in the first answer | **Weaker, restored** in db06e845. It accepted `pending_ticks=0` before the first fence. The source is fixed, and the first answer must have pending ticks again. |
+| `cluster/store/test_process_recovery.py` | Reads the conditions from a status without `controller_unavailable` | Was wrong. The assertion is the same, and stricter for `is_halted=False`. `store_unavailable` replaces that key when etcd is unavailable too, so the filter now uses `OUTAGE_KEYS`, which has both. |
 | `unit/controller/test_process_alarms.py` | A helper for several replicas, and a new test | Stricter. The old cases have the same inputs and assertion. The code before d7fd1e50 would fail all three new assertions. |
 
-The failed assertion's `pending_ticks=0` agrees with the source and the log, but the log has no reports, so the cause is inferred:
+The failed assertion's `pending_ticks=0` agreed with the source before db06e845 and with the log, but the log has no reports, so the cause is inferred:
 
 1. A writer keeps a run's extents until an assignment brings the new final tick, up to 5 s after its commit. An idle owner goes on reporting them.
    Run 2 settled 2.9 s before the rollback, and the cell's term ended 4.4 s after it settled.
@@ -213,7 +213,35 @@ The failed assertion's `pending_ticks=0` agrees with the source and the log, but
 3. The first fence commits the forgotten trim. The ticks are then unexamined, and so `pending`. The new epochs can be visible before that commit.
 
 The API reads `REBUILD` and `ARCHIVE_REBUILD` first and the trims after the progress, and both keys are written with the restored run, so no order of these reads gives 0.
-Ticks of unknown state give null. `docs/store.md` says that forgotten trimmed ticks are `pending`, and omits the interval before the fence.
+Ticks of unknown state give null. Since db06e845, a settled run's ticks are `pending` before the fence too, as `docs/store.md` says.
 
-One other path gives 0, and was not reproduced. If neither the API server nor a cell's controller knows the detector time, `fetch_present_tick` returns the highest saved tick.
-After a rollback, that can precede a stopped run, whose ticks then count as future ones, neither pending nor lost. It cannot explain this failure, because the front-ends and the underground API servers stayed up.
+One other path gave 0, and did not cause this failure. If neither the API server nor a cell's controller knows the detector time, `fetch_present_tick` returns the highest saved tick.
+After a rollback, that can precede a stopped run, whose ticks then counted as future ones. Since db06e845, the accounting uses at least the control record's last tick, and a settled
+record's `stop_tick`. `test_stopped_run_is_pending_after_a_rollback_without_the_detector_time` in `unit/api/test_run_commands.py` covers it.
+
+## Changes after 1d0895e2, up to 220fe8d4
+
+Another independent model reviewer read all 41 modified files. It ran the changed test of `test_shared_windows.py` and all of `test_follower_shares.py`. The other verdicts come from reading.
+
+| File | Change | Verdict |
+|---|---|---|
+| `cluster/test_overload_health.py` | The wait also ends on a starved controller's `degraded` status without a headroom; polling starts with the injection | Was wrong: a starved controller can report no headroom until after the loss. **The replacement is weaker, not restored.** On the new path, `cell_unavailable` alone gives `degraded` and the refusal of `next`, so the overload need not be detected. That path must require the condition `slots_not_saving` instead of `health == "degraded"`. With a known headroom it is as strict. |
+| `simulation/test_shared_windows.py` | Waits until the writers confirm the run's start | Was wrong, and is as strict: an unconfirmed start promises no capture. It passes with `SEED_OFFSET` 0 to 2, and fails with all three once the broadcast of alerts to peers (db5888cf) is removed. The failure at offset 0 is a P1 loss. |
+| `promise_check/compound_scenario.py` | Killed writers must lose nothing; paused writers take the step that expects a loss | Was wrong: killed writers resume their leases. Stricter for the kill. The pause keeps the loss reason, the look-back and `unconfirmed_slots`. |
+| `cluster/store/test_archive_recovery.py` | No wait for run 2's pending ticks, or for 0 pending ticks before `verify` | Both assertions are restored, and stricter. `verify` is repeated only while it is unavailable, and the exact loss is required afterwards. |
+| `cluster/store/test_process_recovery.py` | Filters by `OUTAGE_KEYS` | Confirmed, stricter. Neither kind of outage status can satisfy `is_halted=False`. |
+| `cluster/cells/test_failures.py` (against eb3f2df) | `send_checked_alert` | Confirmed. A reply may lack the number only after the server's 1.5 s, and the dump must still be `complete`. |
+| `cluster/store/test_history_after_recovery.py` | Waits for the dump's number | Was wrong, and is as strict, by the same rule |
+| `cluster/processes/test_dump_events.py` | A null `present_tick` continues the wait | Was wrong: it raised `TypeError`. The condition and timeout are the same. |
+| `unit/api/test_follower_shares.py` | Two expected failures became passing tests | Stricter. The API must return exact positions, including the old case's 100 beside 10. The share keeps its old case, and a token without a partition has a new test. |
+| `unit/api/test_checkpoints.py` | Tokens have the agent's real claims | As strict |
+| `unit/controller/test_process_alarms.py` | One replica per problem; new tests | As strict |
+| `unit/etcd/samples/new_keys_replica_progress.json` | Gains `dropped_ticks` | As strict. It is no sample of 0.3.0. |
+| `simulation/test_followers.py` | A split helper, a new test | As strict |
+| `sim/bench/failover.py` | The supervisor times the fault | As strict. The delay's distribution and `is_fault_late` are the same. |
+| `sim/cluster.py`, `sim/host/supervisor.py` | `inject_fault_at` | As strict. Throttles keep switching during its wait. |
+| `sim/host/machines.py` | One scan of `/proc` for all names | As strict: the same processes |
+| `unit/capacity/test_relocation.py` | New tests | The old tests are as strict. The new `xfail` mark has no `raises`, so it also hides a crash. |
+| `cluster/processes/test_removed_slots.py`; `simulation/test_control_plane_history.py`, `test_declared_nodes.py`, `test_lease_succession.py`, `test_outdated_loss_reasons.py`, `test_relocation.py`, `test_resumed_writer_clock.py`, `test_store_rollback.py` | New tests and imports | As strict |
+| `unit/agent/test_dumps.py`; `unit/api/test_restored_generations.py`, `test_run_commands.py`, `test_verify_in_recovery.py`; `unit/controller/test_agent_spec_order.py`, `test_archive_recovery.py`, `test_archive_recovery_order.py`, `test_disproved_losses.py`, `test_release_without_records.py`, `test_transition_plan.py` | The same | As strict |
+| `unit/etcd/test_added_fields.py`; `unit/log/test_commit.py`; `unit/readout/test_capture.py`; `unit/runs/test_accounting.py`, `test_alert_commit.py`, `test_stored_formats.py` | The same | As strict |
