@@ -225,7 +225,7 @@ Another independent model reviewer read all 41 modified files. It ran the change
 
 | File | Change | Verdict |
 |---|---|---|
-| `cluster/test_overload_health.py` | The wait also ends on a starved controller's `degraded` status without a headroom; polling starts with the injection | Was wrong: a starved controller can report no headroom until after the loss. **The replacement is weaker, not restored.** On the new path, `cell_unavailable` alone gives `degraded` and the refusal of `next`, so the overload need not be detected. That path must require the condition `slots_not_saving` instead of `health == "degraded"`. With a known headroom it is as strict. |
+| `cluster/test_overload_health.py` | The wait also ends on a starved controller's `degraded` status without a headroom; polling starts with the injection | Was wrong: a starved controller can report no headroom until after the loss. The first replacement was weaker: `cell_unavailable` alone gave `degraded` and the refusal of `next`. As the reviewer prescribed, that path now requires the condition `slots_not_saving`. With a known headroom it is as strict. |
 | `simulation/test_shared_windows.py` | Waits until the writers confirm the run's start | Was wrong, and is as strict: an unconfirmed start promises no capture. It passes with `SEED_OFFSET` 0 to 2, and fails with all three once the broadcast of alerts to peers (db5888cf) is removed. The failure at offset 0 is a P1 loss. |
 | `promise_check/compound_scenario.py` | Killed writers must lose nothing; paused writers take the step that expects a loss | Was wrong: killed writers resume their leases. Stricter for the kill. The pause keeps the loss reason, the look-back and `unconfirmed_slots`. |
 | `cluster/store/test_archive_recovery.py` | No wait for run 2's pending ticks, or for 0 pending ticks before `verify` | Both assertions are restored, and stricter. `verify` is repeated only while it is unavailable, and the exact loss is required afterwards. |

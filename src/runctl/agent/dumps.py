@@ -31,6 +31,8 @@ def _is_active(window: Window | Alert, present_s: float) -> bool:
 class DumpTracker:
     def __init__(self) -> None:
         self._alerts: list[Alert] = []
+        # A delivery that was delayed can bring a cancelled drill again, so these are kept until their windows end.
+        self._forgotten_drills: list[Alert] = []
         # Only those of the latest schedule: an agent can miss the one that shortens a cancelled drill.
         self._schedule_windows: dict[tuple[Tick, Tick], Window] = {}
         # The highest version that this agent or the previous one has seen.
@@ -67,7 +69,8 @@ class DumpTracker:
         """An alert arrives after its acceptance, so a late one can only delay the end that processes are told."""
         offset_s = to_seconds(alert.accepted_tick) - now
         self._offset_s = offset_s if self._offset_s is None else max(self._offset_s, offset_s)
-        self._alerts.append(alert)
+        if not (alert.is_drill and _get_key(alert) in map(_get_key, self._forgotten_drills)):
+            self._alerts.append(alert)
         self._drop_shortened_alerts()
 
     def _drop_shortened_alerts(self) -> None:
@@ -81,12 +84,15 @@ class DumpTracker:
     def forget_alert(self, alert: Alert) -> None:
         """A schedule merges a further alert into the first window, so it never shortens that alert's own window."""
         self._alerts = [other for other in self._alerts if other != alert]
+        if alert.is_drill:
+            self._forgotten_drills.append(alert)
 
     def find_active_dump(self, now: float) -> ActiveDump | None:
         if self._offset_s is None:
             return None
         present_s = now + self._offset_s
         self._alerts = [alert for alert in self._alerts if to_seconds(alert.stop_tick) > present_s]
+        self._forgotten_drills = [drill for drill in self._forgotten_drills if to_seconds(drill.stop_tick) > present_s]
         alerts = [alert for alert in self._alerts if _is_active(alert, present_s)]
         scheduled = (*self._schedule_windows.values(), *self._adopted_windows)
         windows: list[Window | Alert] = [*alerts, *(window for window in scheduled if _is_active(window, present_s))]

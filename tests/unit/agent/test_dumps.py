@@ -131,6 +131,18 @@ def test_a_replaced_provisional_acceptance_does_not_outlast_the_cancelled_drill(
     assert tracker.find_active_dump(10) is None
 
 
+@pytest.mark.parametrize("is_provisional", [False, True])
+def test_a_delayed_delivery_does_not_start_a_cancelled_drill_again(is_provisional):
+    tracker, drill = DumpTracker(), build_alert(build_window(1000, 1100), is_drill=True)
+    held_drill = replace(drill, is_provisional=is_provisional)
+    tracker.observe_alert(held_drill, 0)
+    tracker.forget_alert(held_drill)
+    tracker.observe_alert(drill, 1)
+    assert tracker.find_active_dump(1) is None
+    tracker.observe_alert(replace(drill, is_drill=False), 2)
+    assert tracker.find_active_dump(2).stop_tick == drill.stop_tick
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a monitor of 0.3.0 keeps no alert and no version")
 def test_a_dump_from_a_monitor_of_0_3_0_outlasts_an_older_schedule_without_an_alert_file():
     adopted = ActiveDump(to_ticks(995), to_ticks(1100), end_time=100)

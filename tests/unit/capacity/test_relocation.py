@@ -137,7 +137,9 @@ def test_relocations_respect_cabling_and_all_capacity_limits(data):
             assert place_slots([load], list(relocated.values()))
 
 
-@pytest.mark.xfail(strict=True, reason="only a faster slot on a process with unused slot_capacity is exchanged")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a faster slot on a process with unused slot_capacity is exchanged"
+)
 def test_equally_fast_slot_is_exchanged_with_a_slow_one_to_free_bandwidth():
     processes = [
         build_process("a", 2, build_load(0, rate=3), bandwidth_bytes_per_s=4),
