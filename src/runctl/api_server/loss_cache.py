@@ -90,4 +90,8 @@ class LossCache:
 
 
 def _decode_losses(entries: Iterable[Entry]) -> dict[str, LogGap]:
-    return {key: LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value}
+    """An API server can start before a controller has migrated the store."""
+    try:
+        return {key: LogGap(*parse_log_key(LOSSES, key), LOSSES.decode(value)) for key, value, _ in entries if value}
+    except ValueError as error:
+        raise StoreUnavailableError(f"its loss index is not in this release's format: {error}") from error

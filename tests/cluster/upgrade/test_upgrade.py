@@ -53,6 +53,10 @@ def start_sample_cluster(start_cluster, name, sample_directory):
     command = [sys.executable, DIRECTORY / "load_keys.py", cluster.directory, sample_directory / "keys.json.gz"]
     cluster.run_command(command, check=True)
     cluster.inject_fault("power-loss", "all")
+    # The empty cluster's versions and leases would make the sample's store look older than the cluster.
+    for node in (*cluster.spec.list_nodes(NodeKind.CONTROLLER), *cluster.spec.list_nodes(NodeKind.READOUT)):
+        for path in cluster.get_node_directory(node.name).glob("*.json.gz"):
+            path.unlink()
     return cluster
 
 
