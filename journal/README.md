@@ -172,6 +172,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-added-server-is-drained](bug-added-server-is-drained.md) | A server that took the name of a removed one was drained |
 | [bug-address-change-waits-for-replicas](bug-address-change-waits-for-replicas.md) | A change of `base_port` kept the daemons down until the replicas had exited |
 | [bug-alert-sender-unconfirmed](bug-alert-sender-unconfirmed.md) | A revoked token or a muted source starts a dump through a new API server |
+| [bug-api-server-exits-before-migration](bug-api-server-exits-before-migration.md) | API servers exited on a store of 0.1.0 that was not migrated yet |
 | [bug-apply-counts-unavailable-capacity](bug-apply-counts-unavailable-capacity.md) | `apply` counted drained and failed servers as capacity |
 | [bug-apply-hides-changes](bug-apply-hides-changes.md) | `apply` said "No changes" for a real change |
 | [bug-apply-keeps-only-dead-controller](bug-apply-keeps-only-dead-controller.md) | `apply` removed every working controller or API server |
@@ -193,6 +194,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-cabled-frontend-clock-breaks-summary](bug-cabled-frontend-clock-breaks-summary.md) | A clock error of a cabled front-end made its cell unavailable |
 | [bug-cabled-slots-get-no-capacity](bug-cabled-slots-get-no-capacity.md) | Cabled slots got no owner beside spare capacity |
 | [bug-cancelled-drill-hides-dump](bug-cancelled-drill-hides-dump.md) | After an extended drill was cancelled, processes missed its end and the next dump's start |
+| [bug-cancelled-drill-starts-again](bug-cancelled-drill-starts-again.md) | A process was told a second time of a drill that had been cancelled |
 | [bug-catching-up-delays-eviction](bug-catching-up-delays-eviction.md) | An owner that was cut off kept its slot for longer while its standby caught up |
 | [bug-cell-keeps-copies-in-one-row](bug-cell-keeps-copies-in-one-row.md) | A cell in one power row kept both copies there |
 | [bug-changed-selection-moves-slots](bug-changed-selection-moves-slots.md) | Adding one slot to a follower delivered the others twice |
@@ -298,6 +300,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-late-recording-hides-dump-losses](bug-late-recording-hides-dump-losses.md) | A dump that etcd recorded over 75 s late lacked its losses |
 | [bug-late-request-clears-listener-alarm](bug-late-request-clears-listener-alarm.md) | A late request could clear a listener's newer alarm for good |
 | [bug-late-restore-hides-loss](bug-late-restore-hides-loss.md) | A late restore listed a destroyed dump as complete |
+| [bug-learner-blocks-cold-start](bug-learner-blocks-cold-start.md) | A learner that remembered a dead leader kept etcd without a quorum |
 | [bug-lent-disk-has-no-dump-reserve](bug-lent-disk-has-no-dump-reserve.md) | A lent disk reserved nothing for its borrower's dumps |
 | [bug-live-follower-skips-rebuilt-run](bug-live-follower-skips-rebuilt-run.md) | A live follower got a saved run as `not_requested` during the recovery of an older store |
 | [bug-live-follower-told-saved-ticks-lost](bug-live-follower-told-saved-ticks-lost.md) | A live follower was told that saved ticks were lost |
@@ -377,6 +380,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-removed-slot-hides-pending-ticks](bug-removed-slot-hides-pending-ticks.md) | Removing a slot hid the loss of its pending ticks |
 | [bug-removed-witnesses](bug-removed-witnesses.md) | An outage became `ring_overrun` once a writer's first witnesses were removed |
 | [bug-renamed-partition-empties-share](bug-renamed-partition-empties-share.md) | Renaming a partition left a follower's old replicas without slots |
+| [bug-renamed-partition-remainders](bug-renamed-partition-remainders.md) | A partition's rename hides it from old replicas and from a lagging follower (open) |
 | [bug-repair-pass-waits-for-each-log](bug-repair-pass-waits-for-each-log.md) | `storage_unreadable` and repair waited for a busy controller's backlog once for each log |
 | [bug-repair-test-omitted-health](bug-repair-test-omitted-health.md) | The test of three replicas no longer required `at_risk` |
 | [bug-repair-waits-for-hung-target](bug-repair-waits-for-hung-target.md) | Repair waited for a wiped node that took no copy |

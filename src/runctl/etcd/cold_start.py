@@ -70,13 +70,14 @@ def decide_start(
     for report in others:
         if own.cluster_id is None and own.nonce in report.bootstrap_nonces:
             return Bootstrap(report.bootstrap_nonces)
-    if any(report.has_leader for report in others):
+    absent = sorted(set(member_servers) - {report.server for report in reports})
+    # A learner never campaigns, so it keeps a dead leader's ID. A live leader would report itself, unless it is absent.
+    if any(report.has_leader and (absent or report.state is not MemberState.LEARNER) for report in others):
         return Wait("the other members have a leader; waiting to reach it and join as a learner")
 
     cluster_id = _choose_cluster_id(reports)
     intact = [report for report in reports if cluster_id and report.cluster_id == cluster_id and not report.is_damaged]
     older_count = min(MAX_OLDER_DISK_COUNT, sum(not report.is_verified for report in intact))
-    absent = sorted(set(member_servers) - {report.server for report in reports})
     is_every_write_present = len(member_servers) - len(intact) + older_count < quorum
     if len(reports) < quorum or not (is_every_write_present or set(absent) <= set(skipped_servers)):
         return Wait(f"waiting for {', '.join(absent)}, which may hold the only copy of an acknowledged write")

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from runctl.api.schemas.replicas import CheckpointRequest
 from runctl.api_server import removed_slots
+from runctl.model.processes import find_followed_partition
 from runctl.model.ticks import MAX_TICK
 from tests.unit.api.test_checkpoints import place_replica
 from tests.unit.api.test_follower_shares import declare_partitions
@@ -56,3 +57,17 @@ def test_moved_slot_of_a_removed_replica_goes_to_the_first_replica(api):
     request = CheckpointRequest(unread={0: [(120, MAX_TICK)]}, state="{}")
     place_replica(api, 1, version, index=1).save_checkpoint(request)
     assert 0 in place_replica(api, 2, version).save_checkpoint(CheckpointRequest()).unread
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run keeps its partition's name from before a rename")
+def test_moved_slot_is_kept_for_a_run_from_before_the_partition_was_renamed(api, monkeypatch):
+    run = replace(WEST_RUN, partition="former-west")
+    test_moved_slot_is_kept_until_its_earlier_data_is_read(api, monkeypatch, [run], 150, 120, is_kept=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the running version names a partition that is gone")
+def test_replica_follows_the_run_state_of_its_renamed_partition(api):
+    api.apply_edit(declare_partitions)
+    declared = replace(api.spec.processes[0], partition="west", follows_run_state=True)
+    spec = replace(api.spec, processes=(declared,))
+    assert find_followed_partition(spec, replace(declared, partition="former-west")) == "west"
