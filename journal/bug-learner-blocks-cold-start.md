@@ -9,5 +9,6 @@
 **Fix:** If every member has reported, a learner's leader does not count, because a live leader would report itself. While a member is absent it still counts: that member may be the leader.
 
 **Test:** `test_learner_that_remembers_a_leader_blocks_a_start_only_while_a_member_is_absent` in `tests/unit/etcd/test_cold_start.py`, which fails without the fix.
+The tester's script passed once with it. That proves little, because the script can miss the moment at which the member is a learner.
 
 **Cost:** None.

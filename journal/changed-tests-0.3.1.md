@@ -245,3 +245,8 @@ Another independent model reviewer read all 41 modified files. It ran the change
 | `cluster/processes/test_removed_slots.py`; `simulation/test_control_plane_history.py`, `test_declared_nodes.py`, `test_lease_succession.py`, `test_outdated_loss_reasons.py`, `test_relocation.py`, `test_resumed_writer_clock.py`, `test_store_rollback.py` | New tests and imports | As strict |
 | `unit/agent/test_dumps.py`; `unit/api/test_restored_generations.py`, `test_run_commands.py`, `test_verify_in_recovery.py`; `unit/controller/test_agent_spec_order.py`, `test_archive_recovery.py`, `test_archive_recovery_order.py`, `test_disproved_losses.py`, `test_release_without_records.py`, `test_transition_plan.py` | The same | As strict |
 | `unit/etcd/test_added_fields.py`; `unit/log/test_commit.py`; `unit/readout/test_capture.py`; `unit/runs/test_accounting.py`, `test_alert_commit.py`, `test_stored_formats.py` | The same | As strict |
+
+## Not reviewed
+
+`cluster/upgrade/test_upgrade.py` now deletes the controllers' and writers' state files of the empty cluster into which it loads a sample. Once, a cell controller had
+saved its slot version in time, and rightly took the sample's store for an older one. No assertion changed.

@@ -25,6 +25,24 @@ With `--set dump.duration_s=100`, three further pairs alternated with d9b29e1, w
 
 Settlement took about 0.35 s longer. Its cause was not examined.
 
+## After nearly all fixes
+
+The same method, with a0e72685. Every finished trial lost nothing, moved no healthy slot and passed the audit. Each commit ran its own harness.
+
+| Figure | eb3f2df | a0e72685 |
+|---|---|---|
+| Peak unsaved age | 0.21, 0.24, 0.21 s | 0.28, 1.18, 1.24 s |
+| The look-back's own peak | 1.24, 0.78, 0.79 s | 1.35, 1.18, 1.24 s |
+| Promotion | 4.3, 3.8, 3.9 s | 3.3, 3.3, 3.6 s |
+| Status p99 | 0.13, 0.06, 0.07 s | 0.58, 0.08, 0.39 s |
+| Settlement | 6.0, 4.6, 5.0 s | 13.2, 3.5, 5.2 s |
+| Cores of the cluster | 14.1, 13.0, 12.0 | 15.8, 14.7, 16.5 |
+| The virtual CPUs' wait for the host | 22, 1, 1 s | 203, 6, 17 s |
+
+In the last two trials of a0e72685, the fault fell in the look-back. That commit used more cores and had a later look-back in every pair. Its host was also
+busier in every pair, so these trials cannot tell a cost from noise. With a dump of 100 s, one trial of a0e72685 finished before the time for the benchmark ran out:
+a peak of 0.36 s, settlement in 1.6 s and 12.7 cores, against 0.28 and 0.20 s, 1.1 and 1.2 s, and 12.9 and 11.6 cores in two of eb3f2df.
+
 ## Chaos on two cells
 
 `runctl bench chaos --profile two-cells --faults 100`, alternated three times between eb3f2df and f152be35 on a 32-core AMD EPYC virtual machine that ran nothing else.

@@ -15,3 +15,9 @@ The cause of the losses is not established.
 The cluster turned out to use 6 to 7 cores on average in this benchmark, in 0.3.0 too, so the first two trials had less than it needs. With ten cores of their own,
 [nine trials of each release](cost-of-fixes.md#chaos-on-two-cells) lost nothing. One more, on 12 cores beside other clusters, lost only what its front-ends had lost, but gave one gap
 [a wrong reason](bug-blocked-fence-forgets-frontend-gap.md). In that trial, a cell controller also grew by 93 MiB, and the losses of a whole cell took 30 s to commit.
+
+## Tests on a saturated machine
+
+With 2% of the machine's CPU time idle, two cluster tests failed within two minutes. In `bench transitions`, an alert took 4 s, and the start of its 5 s look-back left the ring.
+In `test_grey_failures.py`, a move came just after its deadline. Two unit tests also timed out, on cores that two clusters shared with them. None was traced further.
+The suite now runs one cluster for every four cores instead of three. No test's limit changed.
