@@ -225,7 +225,7 @@ Another independent model reviewer read all 41 modified files. It ran the change
 
 | File | Change | Verdict |
 |---|---|---|
-| `cluster/test_overload_health.py` | The wait also ends on a starved controller's `degraded` status without a headroom; polling starts with the injection | Was wrong: a starved controller can report no headroom until after the loss. The first replacement was weaker: `cell_unavailable` alone gave `degraded` and the refusal of `next`. As the reviewer prescribed, that path now requires the condition `slots_not_saving`. With a known headroom it is as strict. |
+| `cluster/test_overload_health.py` | The wait also ends on a starved controller's `degraded` status without a headroom; polling starts with the injection | Was wrong: a starved controller can report no headroom until after the loss. The first replacement was weaker: `cell_unavailable` alone gave `degraded` and the refusal of `next`. As two reviewers prescribed, that path now requires the warning of an overrun. It can still end the wait earlier than a reported headroom would. With a known headroom it is as strict. |
 | `simulation/test_shared_windows.py` | Waits until the writers confirm the run's start | Was wrong, and is as strict: an unconfirmed start promises no capture. It passes with `SEED_OFFSET` 0 to 2, and fails with all three once the broadcast of alerts to peers (db5888cf) is removed. The failure at offset 0 is a P1 loss. |
 | `promise_check/compound_scenario.py` | Killed writers must lose nothing; paused writers take the step that expects a loss | Was wrong: killed writers resume their leases. Stricter for the kill. The pause keeps the loss reason, the look-back and `unconfirmed_slots`. |
 | `cluster/store/test_archive_recovery.py` | No wait for run 2's pending ticks, or for 0 pending ticks before `verify` | Both assertions are restored, and stricter. `verify` is repeated only while it is unavailable, and the exact loss is required afterwards. |
@@ -246,7 +246,7 @@ Another independent model reviewer read all 41 modified files. It ran the change
 | `unit/agent/test_dumps.py`; `unit/api/test_restored_generations.py`, `test_run_commands.py`, `test_verify_in_recovery.py`; `unit/controller/test_agent_spec_order.py`, `test_archive_recovery.py`, `test_archive_recovery_order.py`, `test_disproved_losses.py`, `test_release_without_records.py`, `test_transition_plan.py` | The same | As strict |
 | `unit/etcd/test_added_fields.py`; `unit/log/test_commit.py`; `unit/readout/test_capture.py`; `unit/runs/test_accounting.py`, `test_alert_commit.py`, `test_stored_formats.py` | The same | As strict |
 
-## Not reviewed
+## The upgrade tests
 
 `cluster/upgrade/test_upgrade.py` now deletes the controllers' and writers' state files of the empty cluster into which it loads a sample. Once, a cell controller had
-saved its slot version in time, and rightly took the sample's store for an older one. No assertion changed.
+saved its slot version in time, and rightly took the sample's store for an older one. No assertion changed, and an independent model reviewer found it as strict.

@@ -26,7 +26,7 @@ def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_befo
     def is_overrun_near():
         """A status without a headroom is judged by the lowest headroom that is possible.
 
-        A starved controller can report none until after the first loss, so its `slots_not_saving` also ends the wait.
+        A starved controller can report none until after the first loss, so its overrun warning also ends the wait.
         """
         nonlocal overrun_time, is_controller_starved
         request_time = time.monotonic()
@@ -36,7 +36,7 @@ def test_slot_that_storage_cannot_keep_up_with_is_at_risk_and_then_degraded_befo
             is_controller_starved |= any(
                 item.key in (STARVATION_KEY, CELL_UNAVAILABLE_KEY) for item in status.conditions
             )
-            is_overrunning = any(item.key == "slots_not_saving" for item in status.conditions)
+            is_overrunning = any("have overrun their ring" in item.cause for item in status.conditions)
             return is_controller_starved and is_overrunning and headroom_bounds_s[-1] < 0.5
         overrun_time, is_controller_starved = request_time + headroom_s, False
         headroom_bounds_s.append(headroom_s)

@@ -71,8 +71,11 @@ def decide_start(
         if own.cluster_id is None and own.nonce in report.bootstrap_nonces:
             return Bootstrap(report.bootstrap_nonces)
     absent = sorted(set(member_servers) - {report.server for report in reports})
+    non_learners = [report for report in reports if report.state is not MemberState.LEARNER]
     # A learner never campaigns, so it keeps a dead leader's ID. A live leader would report itself, unless it is absent.
-    if any(report.has_leader and (absent or report.state is not MemberState.LEARNER) for report in others):
+    # Beside an empty or damaged disk, the learner may hold the only copy of a write, and it cannot be elected.
+    are_all_present = not absent and all(report.position.index and not report.is_damaged for report in non_learners)
+    if any(report.has_leader for report in (non_learners if are_all_present else reports) if report is not own):
         return Wait("the other members have a leader; waiting to reach it and join as a learner")
 
     cluster_id = _choose_cluster_id(reports)
