@@ -3,8 +3,8 @@ VENV := .venv
 CORE_COUNT := $(shell nproc)
 # Each worker imports and collects all the tests, so more than 16 gain nothing.
 UNIT_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16)))
-# A simulated cluster needs up to four cores in a dump or a benchmark.
-TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 4 ? 1 : $(CORE_COUNT) / 4)))
+# A simulated cluster needs three to four cores in a dump or a benchmark.
+TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 4 ? 1 : $(CORE_COUNT) * 2 / 7)))
 # A cluster of two cells needs about six cores in a dump.
 CELL_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 10 ? 1 : $(CORE_COUNT) / 10)))
 PYTEST := $(VENV)/bin/pytest --dist loadgroup --durations 10

@@ -347,6 +347,7 @@ Each `bug-` file has one bug's finder, cause, fix, test and cost. Some arose fro
 | [bug-power-loss-without-slot-alarm](bug-power-loss-without-slot-alarm.md) | A power loss of most servers raised no alarm for the slots that it stopped |
 | [bug-powered-off-cell-is-ring-overrun](bug-powered-off-cell-is-ring-overrun.md) | A cell whose servers were all off lost its data as `ring_overrun` |
 | [bug-process-alarm-hides-new-problem](bug-process-alarm-hides-new-problem.md) | An acknowledged `process_alarm` hid the process's next problem |
+| [bug-promise-check-loss-on-all-slots](bug-promise-check-loss-on-all-slots.md) | The promise check once found a loss on every slot of one run (open) |
 | [bug-proxies-ignore-added-servers](bug-proxies-ignore-added-servers.md) | Servers that `apply` added were never proxies |
 | [bug-range-export-of-moved-slot](bug-range-export-of-moved-slot.md) | A time-range export put a moved slot into the wrong module's file |
 | [bug-reads-answer-from-older-store](bug-reads-answer-from-older-store.md) | Reads answered from a store that had gone back |

@@ -20,4 +20,4 @@ The cluster turned out to use 6 to 7 cores on average in this benchmark, in 0.3.
 
 With 2% of the machine's CPU time idle, two cluster tests failed within two minutes. In `bench transitions`, an alert took 4 s, and the start of its 5 s look-back left the ring.
 In `test_grey_failures.py`, a move came just after its deadline. Two unit tests also timed out, on cores that two clusters shared with them. None was traced further.
-The suite now runs one cluster for every four cores instead of three. No test's limit changed.
+The suite now runs nine clusters at a time on 32 cores instead of ten. Eight took 20.5 minutes instead of 16, which is too long for CI. No test's limit changed.
