@@ -1,20 +1,16 @@
 PYTHON ?= python3
 VENV := .venv
 CORE_COUNT := $(shell nproc)
-# Each worker imports and collects all the tests, so more than 16 gain nothing.
+# The workers take turns on the cores, of which each test gets its own (tests/support/cores.py).
+# Each worker imports and collects all the tests, so more than 16 gain nothing on short ones.
 UNIT_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 16 ? $(CORE_COUNT) : 16)))
-# A simulated cluster needs three to four cores in a dump or a benchmark.
-TEST_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 4 ? 1 : $(CORE_COUNT) * 2 / 7)))
-# A cluster of two cells needs about six cores in a dump.
-CELL_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 10 ? 1 : $(CORE_COUNT) / 10)))
-PYTEST := $(VENV)/bin/pytest --dist loadgroup --durations 10
-UNIT_TESTS := tests/unit tests/fuzz tests/simulation/test_failover.py
-FAILOVER_TESTS := tests/cluster/test_failover.py
-CELL_TESTS := tests/cluster/cells
-# These run on virtual time, and need one core each.
-SIMULATION_TESTS := tests/simulation
+CLUSTER_WORKERS ?= $(shell echo $$(($(CORE_COUNT) < 4 ? 1 : $(CORE_COUNT) / 4)))
+PYTEST := $(VENV)/bin/pytest --dist loadgroup --no-loadscope-reorder --durations 10
+QUICK_TESTS := tests/cluster/test_failover.py tests/unit tests/fuzz tests/simulation/test_failover.py
+# These saturate the disk, so they need the whole machine.
+LOAD_TESTS := tests/lab/test_loaded_rack_loss.py
 
-.PHONY: install demo demo-lowest test test-extended test-lab test-all lint
+.PHONY: install demo demo-lowest test test-simulation test-extended test-lab test-load test-all lint
 
 $(VENV)/installed: pyproject.toml
 	$(PYTHON) -m venv $(VENV)
@@ -23,7 +19,7 @@ $(VENV)/installed: pyproject.toml
 
 install: $(VENV)/installed
 	@$(VENV)/bin/python -m compileall -q src
-	@$(VENV)/bin/python -c 'from runctl.etcd.binary import resolve_etcd_binary; print("etcd:", resolve_etcd_binary())'
+	@$(VENV)/bin/python -c 'from runctl.etcd_supervisor.binary import resolve_etcd_binary; print("etcd:", resolve_etcd_binary())'
 
 demo: install
 	$(VENV)/bin/runctl demo
@@ -35,21 +31,25 @@ demo-lowest: $(VENV)/installed
 	$(VENV)/lowest/bin/runctl demo
 
 test: install
-	$(PYTEST) --numprocesses $(UNIT_WORKERS) $(UNIT_TESTS)
-	$(PYTEST) --numprocesses $(TEST_WORKERS) $(FAILOVER_TESTS)
+	$(PYTEST) --numprocesses $(UNIT_WORKERS) $(QUICK_TESTS)
+
+test-simulation: install
+	$(PYTEST) --numprocesses $(CORE_COUNT) --ignore=tests/simulation/test_failover.py tests/simulation
 
 test-extended: install
-	$(PYTEST) --numprocesses $(TEST_WORKERS) $(addprefix --ignore=,$(UNIT_TESTS) $(FAILOVER_TESTS) $(CELL_TESTS) $(SIMULATION_TESTS) tests/lab)
-	$(PYTEST) --numprocesses $(CORE_COUNT) --ignore=tests/simulation/test_failover.py $(SIMULATION_TESTS)
-	$(PYTEST) --numprocesses $(CELL_WORKERS) $(CELL_TESTS)
+	$(PYTEST) --numprocesses $(CLUSTER_WORKERS) $(addprefix --ignore=,$(QUICK_TESTS) tests/simulation tests/lab)
 
-# Each of these tests needs the whole of a large machine.
 test-lab: install
-	$(PYTEST) tests/lab
+	$(PYTEST) --ignore=$(LOAD_TESTS) tests/lab
+
+test-load: install
+	$(PYTEST) $(LOAD_TESTS)
 
 test-all: test
+	$(MAKE) test-simulation
 	$(MAKE) test-extended
 	$(MAKE) test-lab
+	$(MAKE) test-load
 
 lint: $(VENV)/installed
 	$(VENV)/bin/ruff check .

@@ -2,6 +2,12 @@
 groups:
   - name: runctl
     rules:
+      - alert: RunctlSupernovaDump
+        expr: max(max_over_time(runctl_supernova_dump_in_progress[15m])) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A supernova alert has started a dump.
+          remedy: "Do no maintenance until it has ended. `runctl get dumps` shows its progress."
       - alert: RunctlDegraded
         expr: min by (partition) (runctl_partition_health) == 2
         labels: {severity: critical}

@@ -14,7 +14,7 @@ sites:
               roles: [storage]
               slot_capacity: 8
               readout_process_count: 8
-              cpus: 64
+              cpus: 32
               disks:
                 - {path: /mnt/nvme0/runctl}
                 - {path: /mnt/nvme1/runctl}

@@ -15,7 +15,7 @@ own seed. None lost data or moved a healthy slot, and all passed the audit. In t
 Three trials show no difference. The costs are in availability: more commands wait or are refused without evidence. Each bug's file names its own.
 
 With `--set dump.duration_s=100`, three further pairs alternated with d9b29e1, which had the queries' budget that was
-[undone](bug-slot-queries-starve-in-failover.md) afterwards. Again none lost data or moved a healthy slot, and all passed the audit.
+[undone](bugs/slot-queries-starve-in-failover.md) afterwards. Again none lost data or moved a healthy slot, and all passed the audit.
 
 | Figure | eb3f2df | d9b29e1 |
 |---|---|---|

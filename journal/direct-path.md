@@ -43,7 +43,8 @@ The simulation's oracle no longer excuses a start before an outage. Seeds 0 to 8
 ## Limits
 
 - A transition is not captured if etcd fails after committing it and before any API server or controller hears of it. No
-  command has then succeeded. Closing this needs provisional windows that are sent before the commit.
+  command has then succeeded. Closing this needs provisional windows that are sent before the commit, which
+  [exist now](proposed-windows.md).
 - A stop cannot wait for an alert whose agents are all unreachable. The dump is still complete.
 - A writer that is evicted after it confirmed an alert that no other agent holds does not pass it on.
 - The cost of the confirmation to `run start` was not measured.

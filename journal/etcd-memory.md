@@ -62,4 +62,6 @@ The last row shows that padding the log with empty entries would pass the check.
 about three commits to each real one, most of all during failovers. It was rejected, because the memory is bounded anyway. Smaller slot records and extent
 pages would help, but change two formats. `test_large_commits_keep_a_member_within_the_growth_limit` in `tests/cluster/store/test_store_members.py` is an expected failure.
 
-The loss index is not part of this. It is the only record of a lost tick (P1), so it [cannot be pruned](bug-loss-index-grows-without-limit.md).
+The loss index is not part of this. It is the only record of a lost tick (P1), so it [cannot be pruned](bugs/loss-index-grows-without-limit.md).
+
+**Later:** [learners, founders and memory](etcd-learners-and-founders.md) says how the tests now judge this growth.

@@ -1,6 +1,6 @@
 # `frontend_down` needs evidence
 
-This decision holds.
+Its thresholds and margins have been replaced by [the rule that a reason needs evidence](loss-reasons-need-evidence.md).
 
 ## Problem
 
@@ -32,7 +32,7 @@ All four paths now use one range of ticks per outage, which the writer computes 
 
 ## Limits
 
-The margin of 3 s after an outage can give the label to ticks that an overloaded cluster would have lost anyway. The one before it [ends at the last usable reply](bug-outage-claims-earlier-losses.md). A process takes its witnesses from the
+The margin of 3 s after an outage can give the label to ticks that an overloaded cluster would have lost anyway. The one before it [ends at the last usable reply](bugs/outage-claims-earlier-losses.md). A process takes its witnesses from the
 configuration with which it started. If most of them have since been removed, its losses to silence are `ring_overrun` until it restarts.
 
 ## Checks

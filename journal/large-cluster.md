@@ -198,3 +198,31 @@ commit, so the lower controller load is not a proven gain.
 | 3, in the look-back | 3.74 | 3.21 | 3.30 | 0.61 |
 | 4 | 4.55 | 3.95 | 5.43 | 0.48 |
 | 5 | 3.21 | 2.63 | 6.77 | 0.45 |
+
+## At commit 68346c57
+
+With cells, and on one machine of 32 cores, **`large` does not become healthy, so no run starts and `row-loss` cannot run.** Two boots were tried: one at an earlier commit with a profiler, which was ended after 300 s, and this one without.
+
+The servers were up after 30 s. From then on, both the control plane's 9 cores and the other 23 were saturated, for the 290 s of the trial. With no run:
+
+| Writers | Storage | Cell controllers | Agents | etcd | Run controllers | Front-ends | All |
+|---|---|---|---|---|---|---|---|
+| 19.6 | 3.9 | 3.4 | 1.6 | 0.9 | 0.5 | 0.4 | 30.8 cores |
+
+That is not the idle cost, but a boot that does not end. The controllers logged a storage node as silent 25,693 times, and writers more often. A start was refused, because no health report arrived within 2 s.
+An earlier commit had reached 22.4 cores after a boot of 174 s.
+
+One cell of the same shape, with 120 writers on 6 shared cores, became healthy in 21 to 27 s. It then started a run in 1.0 to 1.4 s and stopped it in 0.9 to 1.6 s, on a busy machine. In one trial its writers idled at 9.6 millicores each,
+which would be 9 cores on `large`. In two others, they used twice that while the cell still sent 90 assignments a second after the boot. Each assignment makes a writer reconcile, send its record to five storage nodes, and report to
+its peers. On virtual time, where all daemons arrive together and none is late, 240 slots need only 25 further leases after their first ones.
+
+So the likely cause is a feedback loop, which was not confirmed on `large` itself: daemons that wait for a core miss the failure timeout of 1.05 s, their leases and nodesets are replaced, and the assignments keep the cores busy.
+
+| Change | Effect |
+|---|---|
+| One request for the proxies of all slots with the same cabling | About 960 requests after a boot instead of 18,000. Each ranks all 960 writers. |
+| Assignments that change only dormant leases wait behind the review that causes them | No gain was visible in the single cell. |
+| Connections to controllers are pinged after 2 s instead of 1 s, where the flush interval is 0.5 s | Agents get 240 pings a second in the single cell instead of 388. |
+
+Next: make no replacement that no tick waits for while many daemons are late, and place the first leases only when the boot's load has passed. The logs of the saturated trial also had 105 planning tasks
+of ended terms that were destroyed while pending, and six message handlers that failed. Their tracebacks were not kept. [A smaller cluster](bugs/queries-outlive-their-term.md) later showed a cause of both.

@@ -108,6 +108,20 @@ No finished trial is left out; one on `lab` was cancelled at a load of 200. The 
 - **The stalled etcd** had one member that was wiped and then lost power, and another whose log was corrupt. The first started from an
   old log, and the second exited at each attempt to start empty from the third. It is not fixed.
 
+### By scenario
+
+These are from `runctl bench chaos --profile lab --trigger examples/supernova_trigger.py --bursts 8`
+([method](../docs/benchmarks.md)): three trials at commit 62b3e09, alone on a 32-core AMD EPYC virtual machine. Times count from the
+burst's first tick. Random faults ran beside every scenario but the first.
+
+| Scenario | Bursts | Alert accepted: median, worst | Target | First raw data saved, worst | Incomplete dumps |
+|---|---|---|---|---|---|
+| No fault | 6 | 0.15 s, 0.19 s | 0.5 s, 1 s | 0.45 s | 0 |
+| Control plane outage | 5 | 0.20 s, 0.90 s | 3 s | 1.27 s | 0 |
+| Two of three API servers lose power | 4 | 0.15 s, 1.61 s | 3 s | 1.76 s | **1** |
+| Both replicas' servers lose power | 3 | 2.17 s, 2.48 s | 3 s | 2.68 s | 0 |
+| Random faults only | 6 | 0.12 s, 0.61 s | 3 s | 0.33 s | 0 |
+
 ### With cell controllers
 
 The machine was shared, and the code changed between trials.

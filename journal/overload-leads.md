@@ -4,7 +4,7 @@ The machine had 32 virtual cores, of which its host took up to 28%, and other wo
 
 | Lead | Trial | Result |
 |---|---|---|
-| `storage_unreadable` never appeared | 752 slots on 3 cores, and the simulation | Reproduced as a delay, and [fixed](bug-repair-pass-waits-for-each-log.md). It may also be the slow repair on `lab`. |
+| `storage_unreadable` never appeared | 752 slots on 3 cores, and the simulation | Reproduced as a delay, and [fixed](bugs/repair-pass-waits-for-each-log.md). It may also be the slow repair on `lab`. |
 | A cell borrowed twice for one failure | Five of one cell's eight servers lost power on `two-cells`, on 4 cores, twice | Three and five loans, and no fault. In the traced trial the first had exactly the 88 slots that were lacking. Nine more followed while the full cell had unserved slots, and were returned within 13 s. Each slot moved once. |
 | Two lossy racks got each other's auxiliary writers | `test_auxiliary_writers.py`'s dump with three controllers starved in turn, and with all at 2% of a core, six seeds each | No loss, and every first auxiliary writer was in a healthy rack. The peak unsaved age was 4.0 to 7.0 s, and 2.5 to 3.0 s. |
 | A loss with slow etcd commits | `kill_owner_while_store_commits_are_slow`, seeds 0 to 39 | No loss |

@@ -1,5 +1,7 @@
 # Chaos on two cells without spare CPU time
 
+The feedback loops behind this were [found and removed](overload-feedback.md) later.
+
 `runctl bench chaos --profile two-cells --faults 100 --seed 1`, on a virtual machine whose other cores ran other clusters. A dump on that profile needs about six cores.
 
 | Cores | Result |
@@ -14,7 +16,7 @@ The cause of the losses is not established.
 
 The cluster turned out to use 6 to 7 cores on average in this benchmark, in 0.3.0 too, so the first two trials had less than it needs. With ten cores of their own,
 [nine trials of each release](cost-of-fixes.md#chaos-on-two-cells) lost nothing. One more, on 12 cores beside other clusters, lost only what its front-ends had lost, but gave one gap
-[a wrong reason](bug-blocked-fence-forgets-frontend-gap.md). In that trial, a cell controller also grew by 93 MiB, and the losses of a whole cell took 30 s to commit.
+[a wrong reason](bugs/blocked-fence-forgets-frontend-gap.md). In that trial, a cell controller also grew by 93 MiB, and the losses of a whole cell took 30 s to commit.
 
 ## Tests on a saturated machine
 

@@ -66,4 +66,4 @@ At first, killing a monitor ended its process and that process's group, but a de
 survived and kept its ports. Making the fork server a subreaper would not cover monitors that a later agent adopted, and a
 search of `/proc/*/environ` would miss a descendant that cleared its environment. So the monitor of an external command
 now has a parent of its own, the *reaper*. Built-in daemons and preloaded SDK programs start no new sessions and get none,
-so `large` has no more processes than before. If both are killed, [the next reaper](bug-descendant-survives-monitor-and-reaper.md) ends such a descendant.
+so `large` has no more processes than before. If both are killed, [the next reaper](bugs/descendant-survives-monitor-and-reaper.md) ends such a descendant.

@@ -26,7 +26,7 @@ servers, which is `at_risk` by design.
 
 After a row loss on `two-cells`, no cell answered `GetSlots` within 2 s. Each key of a query queued the next, so it waited for the
 whole backlog once per key. `map_keys` now queues all keys at once, and a unit test bounds the wait. Repair and archiving queue
-[32 keys at a time](bug-repair-pass-waits-for-each-log.md), because their key counts have no bound.
+[32 keys at a time](bugs/repair-pass-waits-for-each-log.md), because their key counts have no bound.
 
 The real cluster showed **no gain**. In three alternating trials, the slowest `get slots` took 6.2 to 6.4 s, client retries included,
 with and without the change. The controller got 27 to 48% of a core, and spent it on reports, leases and assignments. At a load of 35 and with the
@@ -48,4 +48,4 @@ were stopped for lack of time, and have no verdict.
 
 With the test changes of 9085350 reverted, the seven tests ran once on 752 slots, on ten workers beside five other cluster tests. Six passed.
 `test_row_with_all_active_controllers_is_lost_in_a_dump` failed after 8.2 s without seeing the moves: no controller answered `GetSlots` within 2 s.
-The reason for the smaller workload was also wrong, because CI has 32 cores. The query has since been [fixed](bug-slot-queries-starve-in-failover.md), and the workload restored.
+The reason for the smaller workload was also wrong, because CI has 32 cores. The query has since been [fixed](bugs/slot-queries-starve-in-failover.md), and the workload restored.

@@ -1,3 +1,3 @@
 """Self-healing run control for a detector's data acquisition."""
 
-__version__ = "0.3.1"
+__version__ = "0.4.0"

@@ -6,6 +6,7 @@ import pytest
 
 from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX
 from runctl.model.identifiers import NodeKind
+from tests.support.alarms import MACHINE_SPEED_KEYS
 from tests.support.cli import run_cli
 from tests.support.progress import wait_for_capture
 from tests.support.storage_cluster import get_condition_keys
@@ -13,8 +14,6 @@ from tests.support.waiting import wait_until
 
 # Longer than the delay before a shortage of capacity, standbys or copies raises an alarm.
 QUIET_PERIOD_S = 13
-# These alarms are right whenever other programs load the machine's disk.
-MACHINE_SPEED_KEYS = ("storage_slow", "store_members_slow")
 
 
 @pytest.fixture

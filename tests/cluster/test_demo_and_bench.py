@@ -54,15 +54,25 @@ def test_failover_benchmark_measures_the_orphaned_slots(tmp_path, name, options,
     assert result["conditions"]["dump_duration_s"] == 3
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="on `small`, standbys save over 5% of the data again in most noise trials",
-)
-def test_noise_benchmark_saves_little_data_twice(tmp_path):
+def test_real_rate_benchmark_audits_checksum_disks_through_a_rack_loss(tmp_path):
+    options = ["--fast-slots", 1, "--slot-rate", 20_000_000, "--set", "dump.duration_s=3"]
+    result, trial = run_bench(tmp_path, "real-rate", *options)
+    assert result["conditions"]["storage"] == "checksum" and trial["is_cpu_ceiling"]
+    assert trial["orphan_moves"] == trial["orphaned_slots"] > 0
+    assert trial["capture_cpu_s_per_gb"] > trial["checksum_disk_cpu_s_per_gb"] > 0
+    assert trial["backlogs_s"][0] == pytest.approx(result["conditions"]["dump_pretrigger_s"], abs=0.1)
+
+
+def test_noise_benchmark_loses_nothing_and_fails_only_for_duplicates(tmp_path):
+    """The limit on duplicates is a target of the benchmark, which `small` misses in most trials."""
     options = ["--profile", "small", "--duration", "45s", "--seed", 90417, "--directory", tmp_path]
-    [trial] = run_cli_json(None, "bench", "noise", *options, timeout_s=300)["trials"]
-    assert trial["duplicate_fraction"] <= MAX_DUPLICATE_FRACTION
+    result = run_cli_json(None, "bench", "noise", *options, timeout_s=300, expected_code=None)
+    [trial] = result["trials"]
+    assert (trial["lost_ticks"], trial["audit_violations"], trial["healthy_moves"]) == ("0", [], 0)
+    assert trial["audit_ok"] and trial["stall_count"] > 0
+    has_many_duplicates = trial["duplicate_fraction"] > MAX_DUPLICATE_FRACTION
+    assert [text.partition("=")[0] for text in trial["violations"]] == ["duplicate_fraction"] * has_many_duplicates
+    assert result["ok"] != has_many_duplicates
 
 
 def test_transitions_benchmark_reports_each_latency(tmp_path):
@@ -76,6 +86,8 @@ def test_transitions_benchmark_reports_each_latency(tmp_path):
         (["rack-los"], 2, "did you mean 'rack-loss'"),
         (["rack-loss", "--profile", "huge"], 2, "unknown profile"),
         (["rack-loss", "--duration", "5m"], 2, "only to the noise benchmark"),
+        (["rack-loss", "--storage", "tmpfs"], 2, "only to real-rate"),
+        (["real-rate", "--storage", "tape"], 2, "expected one of disk, tmpfs, checksum"),
         (["noise", "--controller-cpu-percent", "10"], 2, "only to the failover benchmarks"),
         (
             ["rack-loss", "--set", "dump.duration_s=3000", "--set", "modules.0.frontends.0.raw_bytes_per_s=1000000000"],

@@ -1,8 +1,11 @@
 """Every fault kind against each role that it applies to, in a run and in a dump.
 
-A case reuses the previous one's cluster only if that ended healthy and with all promises kept.
+The cases form fixed groups. A case reuses the cluster of the previous one in its group only if that ended healthy and
+with all promises kept.
 """
 
+import itertools
+import math
 from collections import Counter
 from typing import NamedTuple
 
@@ -60,6 +63,13 @@ CASES = [
     ]
     for role in roles
 ]
+# The groups are interleaved, so that each has several kinds of fault.
+GROUP_COUNT = math.ceil(2 * len(CASES) / MAX_CASES_PER_CLUSTER)
+PARAMETERS = [
+    pytest.param(case, phase, id=f"{case}-{phase}", marks=pytest.mark.xdist_group(f"faults-{group_index}"))
+    for group_index in range(GROUP_COUNT)
+    for case, phase in list(itertools.product(CASES, ["run", "dump"]))[group_index::GROUP_COUNT]
+]
 
 
 @pytest.fixture(scope="module")
@@ -67,8 +77,16 @@ def reusable_clusters():
     return []
 
 
+@pytest.fixture(scope="module")
+def group_names():
+    return []
+
+
 @pytest.fixture
-def matrix_cluster(start_module_cluster, reusable_clusters):
+def matrix_cluster(request, start_module_cluster, reusable_clusters, group_names):
+    group_names.append(request.node.get_closest_marker("xdist_group").args[0])
+    if reusable_clusters and group_names[-1] != group_names[-2]:
+        reusable_clusters.pop().stop()
     if reusable_clusters:
         cluster = reusable_clusters.pop()
         cluster.client.rebalance_slots()
@@ -115,8 +133,7 @@ def choose_targets(cluster, case, slots):
     return [f"server/{server}"], [server]
 
 
-@pytest.mark.parametrize("phase", ["run", "dump"])
-@pytest.mark.parametrize("case", CASES, ids=str)
+@pytest.mark.parametrize(("case", "phase"), PARAMETERS)
 def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase):
     cluster = matrix_cluster
     if (case.kind, case.role) == ("corrupt-disk", "archiver"):

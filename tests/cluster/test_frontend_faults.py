@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 import pytest
 
 from runctl.model.ticks import to_seconds
+from runctl.sim.bench.promises import finish_captures, list_losses
 from runctl.sim.frontend.clock import open_clock
-from runctl.sim.promises import finish_captures, list_losses
 from tests.support.cli import run_cli_json
 from tests.support.progress import start_capturing
 from tests.support.promises import check_promises

@@ -113,7 +113,7 @@ def test_lost_quorum_comes_before_the_slots_that_cannot_move(cluster):
     client = cluster.client
     targets = [f"process/{node.name}" for node in cluster.spec.list_nodes(NodeKind.ETCD)[1:]]
     slot = client.list_slots()[0]
-    targets += [f"process/readout-{server}-0" for server in (slot.server, slot.standby_server)]
+    targets += [f"process/readout-{server}-0" for server in (slot.server, slot.standby_server, slot.auxiliary_server)]
     cluster.inject_fault("pause", *targets)
     try:
         wait_until(lambda: "slots_unowned" in get_condition_keys(cluster))

@@ -8,9 +8,9 @@ from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.sim.bench.failover import pause_control_plane
 from runctl.sim.bench.load import scale_dump_rate
+from runctl.sim.bench.promises import collect_evidence
 from runctl.sim.faults import select_servers
 from runctl.sim.profiles import build_profile
-from runctl.sim.promises import collect_evidence
 from tests.support.progress import get_present_tick, sleep_until_tick, start_capturing, wait_for_capture
 from tests.support.promises import check_promises, list_owned_slots
 from tests.support.waiting import wait_until
@@ -19,6 +19,9 @@ DUMP_DURATION_S = 20
 DUMP_BYTES_PER_S = 100e6
 # A look-back starts with 5 s of ring headroom.
 MAX_UNSAVED_AGE_S = 4
+
+# Each test writes 200 MB/s. Together they would saturate the disk, which would be a second fault.
+pytestmark = pytest.mark.xdist_group("slow_servers")
 
 
 def start_dump(start_cluster, slot_capacity=3):

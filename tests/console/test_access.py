@@ -1,13 +1,14 @@
 """Reaching the console: through outages, by host name, with a keyboard, and on a phone."""
 
 import os
-import shutil
 import subprocess
 
 import pytest
 from msgspec.structs import replace
+from playwright.sync_api import Error as PlaywrightError
 from playwright.sync_api import expect
 
+from runctl.client.browser_certificate import fetch_browser_certificate
 from tests.support.browser import (
     CHROMIUM_ARGUMENTS,
     CHROMIUM_PATH,
@@ -15,9 +16,11 @@ from tests.support.browser import (
     confirm_command,
     find_button,
     open_page,
+    requires_certutil,
     select_page,
     submit_token,
 )
+from tests.support.https_server import serve_https
 
 
 def test_reload_during_an_outage_reconnects(page):
@@ -28,17 +31,38 @@ def test_reload_during_an_outage_reconnects(page):
     expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
 
 
-@pytest.mark.skipif(not shutil.which("certutil"), reason="trusting the cluster's authority needs NSS's `certutil`")
-def test_console_fails_over_between_host_names_with_the_authority_trusted(browser, api, token, tmp_path):
-    database = tmp_path / "home/.pki/nssdb"
+def import_browser_certificate(api, directory):
+    """Return the environment of a Chromium that trusts it."""
+    database, path = directory / "home/.pki/nssdb", directory / "browser.crt"
     database.mkdir(parents=True)
-    for arguments in (["-N", "--empty-password"], ["-A", "-n", "runctl", "-t", "C,,", "-i", api.ca_path]):
+    path.write_text(fetch_browser_certificate(api.settings))
+    for arguments in (["-N", "--empty-password"], ["-A", "-n", "runctl", "-t", "C,,", "-i", path]):
         subprocess.run(["certutil", "-d", f"sql:{database}", *arguments], check=True)
+    return {"PATH": os.environ["PATH"], "HOME": str(directory / "home")}
+
+
+@requires_certutil
+def test_browser_refuses_a_certificate_of_the_authority_for_another_site(browser, api, tmp_path):
+    environment = import_browser_certificate(api, tmp_path)
+    with (
+        serve_https(api, "other.invalid", tmp_path) as other_port,
+        serve_https(api, "s1.invalid", tmp_path) as own_port,
+    ):
+        arguments = [*CHROMIUM_ARGUMENTS, "--host-resolver-rules=MAP * 127.0.0.1"]
+        with browser.browser_type.launch(executable_path=CHROMIUM_PATH, args=arguments, env=environment) as chromium:
+            page = chromium.new_page()
+            assert page.goto(f"https://s1.invalid:{own_port}/").ok
+            with pytest.raises(PlaywrightError, match="ERR_CERT"):
+                page.goto(f"https://other.invalid:{other_port}/")
+
+
+@requires_certutil
+def test_console_fails_over_between_host_names_with_the_authority_trusted(browser, api, token, tmp_path):
+    environment = import_browser_certificate(api, tmp_path)
     settings = replace(api.settings, endpoints=api.spec.list_api_endpoints())
     pairs = zip(settings.endpoints, api.settings.endpoints, strict=True)
     rules = ",".join(f"MAP {name} {address}".replace("https://", "") for name, address in pairs)
     arguments = [*CHROMIUM_ARGUMENTS, f"--host-resolver-rules={rules}"]
-    environment = {"PATH": os.environ["PATH"], "HOME": str(tmp_path / "home")}
 
     with (
         browser.browser_type.launch(executable_path=CHROMIUM_PATH, args=arguments, env=environment) as chromium,

@@ -33,6 +33,24 @@ def test_delayed_alert_keeps_the_time_of_the_click(api, page, is_connection_refu
     assert earliest_time - 1 < to_seconds(alert.trigger_tick) <= latest_time
 
 
+def test_slow_reading_of_the_clock_does_not_move_the_trigger_back(api, page):
+    held_routes = []
+    page.route("**/api/v1/clock*", lambda route: held_routes.append((route, route.fetch())))
+    while not held_routes:
+        page.wait_for_timeout(100)
+    page.wait_for_timeout(1500)
+    route, response = held_routes[0]
+    route.fulfill(response=response)
+
+    click_button(page, "Send alert")
+    earliest_time = api.get_present_time()
+    expect(submit_dialog(page, "Send alert")).to_have_count(0)
+    page.unroute_all(behavior="ignoreErrors")
+
+    ((alert,),) = (dump.alerts for dump in api.client.list_dumps())
+    assert earliest_time - 1 < to_seconds(alert.trigger_tick)
+
+
 def test_alert_does_not_wait_for_the_first_server(api, page):
     held_routes = []
     page.route(f"{api.endpoint}/api/v1/alerts*", lambda route: held_routes.append(route))

@@ -2,7 +2,12 @@
 
 import asyncio
 
+import pytest
+
+from runctl.client.browser_certificate import fetch_browser_certificate
+from tests.support.browser import requires_certutil
 from tests.support.firefox import open_firefox, requires_firefox
+from tests.support.https_server import serve_https
 
 # The browser's own classes still do the work.
 RECORD_ANNOUNCEMENTS = """
@@ -54,3 +59,21 @@ def test_firefox_operates_the_console_and_announces_an_alarm_in_a_hidden_tab(api
             assert await tab.evaluate("announcements.filter((text) => text !== 'tone').length") == 1
 
     asyncio.run(work_shift())
+
+
+@requires_certutil
+@requires_firefox
+def test_firefox_refuses_a_certificate_of_the_authority_for_another_site(api, tmp_path):
+    async def visit_sites(own_port, other_port):
+        async with open_firefox(
+            f"https://s1.invalid:{own_port}/", tmp_path / "profile", tmp_path / "browser.crt"
+        ) as tab:
+            with pytest.raises(AssertionError, match=r"insecure certificate|ERROR_CERT|NS_ERROR_GENERATE_FAILURE"):
+                await tab.navigate(f"https://other.invalid:{other_port}/")
+
+    (tmp_path / "browser.crt").write_text(fetch_browser_certificate(api.settings))
+    with (
+        serve_https(api, "s1.invalid", tmp_path) as own_port,
+        serve_https(api, "other.invalid", tmp_path) as other_port,
+    ):
+        asyncio.run(visit_sites(own_port, other_port))

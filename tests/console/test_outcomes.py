@@ -71,10 +71,28 @@ def test_marking_all_files_names_the_locations_that_it_replaces(api, page):
     page.route("**/api/v1/files?*", lambda route: route.fulfill(json=[] if "after=" in route.request.url else [file]))
     api.start_run()
     page.evaluate("location.hash = '#/runs/1'")
+    expect(page.locator("#files")).to_contain_text("m1.hdf5")
     for label in ("Mark all copied", "Mark copied"):
         click_button(page, label)
         expect(page.get_by_role("dialog")).to_contain_text("This replaces 1 recorded location: “tape 17”.")
         page.keyboard.press("Escape")
+
+
+def test_marking_all_files_marks_only_those_that_the_page_lists(api, page):
+    files = [{"name": f"m{index}.hdf5", "stream": "raw", "slots": "0-5", "copies": []} for index in range(2)]
+    page.route("**/api/v1/files?*", lambda route: route.fulfill(json=[] if "after=" in route.request.url else files))
+    page.route("**/api/v1/files/mark-copied", lambda route: route.fulfill(json={"marked": []}))
+    api.start_run()
+    page.evaluate("location.hash = '#/runs/1'")
+    expect(page.locator("#files")).to_contain_text("m1.hdf5")
+    click_button(page, "Mark all copied")
+    files.append(files[0] | {"name": "late.hdf5"})
+
+    with page.expect_request("**/mark-copied") as request:
+        submit_dialog(page, "Mark all copied", {"Location": "tape 17"})
+
+    body = request.value.post_data_json
+    assert (body.get("names"), body.get("runs")) == (["m0.hdf5", "m1.hdf5"], None)
 
 
 def test_restart_of_a_process_that_has_exited_is_refused(api, page):

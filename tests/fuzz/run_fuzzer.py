@@ -1,6 +1,6 @@
 """Coverage-guided fuzzing. It needs the `fuzz` extra.
 
-python -m tests.fuzz.run_fuzzer {log-file,network-frames} CORPUS_DIRECTORY -max_total_time=300
+python -m tests.fuzz.run_fuzzer TARGET CORPUS_DIRECTORY -max_total_time=300
 """
 
 import argparse

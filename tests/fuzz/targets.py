@@ -30,6 +30,12 @@ from runctl.transport.datagrams import decode_datagram
 from runctl.transport.errors import FrameError
 from runctl.transport.frames import FrameKind, FrameReader, FrameWriter, compute_mac
 from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION, HELLO, check_version
+from tests.fuzz.gateway_targets import (
+    build_datagram_seeds,
+    build_settings_seeds,
+    check_frontend_settings,
+    check_udp_datagrams,
+)
 from tests.support.storage_node import LOG_ID, build_chunk
 
 KEY = b"k" * 32
@@ -165,4 +171,6 @@ def build_frame_seeds():
 TARGETS = {
     "log-file": (check_log_file, build_log_seeds()),
     "network-frames": (check_network_frames, build_frame_seeds()),
+    "udp-datagrams": (check_udp_datagrams, build_datagram_seeds()),
+    "frontend-settings": (check_frontend_settings, build_settings_seeds()),
 }

@@ -1,5 +1,6 @@
 """The failures that the lab fears most, at its size, with the real 10 s ring and the real 100 s dump."""
 
+import re
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -7,17 +8,20 @@ from datetime import UTC, datetime
 
 import pytest
 
+from runctl.etcd.keys import SLOTS
 from runctl.model.identifiers import Stream
 from runctl.model.ticks import to_ticks
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.faults import select_servers
 from tests.support.controllers import colocate_active_controllers, wait_for_active_controllers
+from tests.support.live_keys import read_live_table
 from tests.support.progress import get_present_tick
 from tests.support.promises import check_cluster_headroom, count_moves
 from tests.support.waiting import wait_until
 
 SLOT_COUNT = 600
 OUTAGE_S = 15
+STALE_WRITE_PATTERN = re.compile(r"slot=(\d+) epoch=(\d+): rejected a write")
 
 
 @pytest.fixture
@@ -51,6 +55,17 @@ def wait_for_raw_tick(cluster, tick, timeout_s=60):
         lambda: all(slot.saved_ticks[Stream.RAW] >= tick for slot in cluster.client.list_slots()),
         timeout_s,
         interval_s=0.5,
+    )
+
+
+def count_stale_writes(cluster, slot_records):
+    """Return storage's rejections by (slot, epoch), for the epochs that `slot_records` list as retired."""
+    retired_epochs = {record.slot: record.list_retired_epochs() for record in slot_records}
+    return Counter(
+        (slot, epoch)
+        for path in cluster.layout.servers_directory.glob("*/logs/storage-*.log")
+        for slot, epoch in (map(int, match.groups()) for match in STALE_WRITE_PATTERN.finditer(path.read_text()))
+        if any(first_epoch <= epoch < end_epoch for first_epoch, end_epoch in retired_epochs[slot])
     )
 
 
@@ -106,11 +121,14 @@ def test_paused_owner_and_isolated_owner_are_rejected_by_storage_and_stand_down(
         rejected_count = client.get_status().stale_write_count
         lab.restore(target)
         wait_until(lambda count=rejected_count: client.get_status().stale_write_count > count, 15, f"{target} writes")
+    # A later disk stall can make the controller replace an auxiliary writer, whose write in flight is rejected too.
+    slot_records = read_live_table(lab, SLOTS).values()
     wait_for_raw_tick(lab, alert.accepted_tick + to_ticks(85))
-    rejected_count = client.get_status().stale_write_count
+    stale_writes = count_stale_writes(lab, slot_records)
+    assert any((slot, slots[slot].epoch) in stale_writes for slot in select_slots(slots, [paused_server]))
     client.stop_run(wait=False)
     check_capture(lab, slots, select_slots(slots, [paused_server, isolated_server]))
-    assert client.get_status().stale_write_count == rejected_count
+    assert count_stale_writes(lab, slot_records) == stale_writes
 
 
 def test_alert_stop_and_loss_of_the_controllers_rack_during_a_transition(lab):

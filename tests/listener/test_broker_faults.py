@@ -6,12 +6,15 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from confluent_kafka import KafkaError
 
+from runctl.listener.service import REJECTION_TIMEOUT_S
 from tests.support.kafka_broker import start_mock_broker
+from tests.support.sasl_proxy import CLIENT_CONFIG, AuthenticationFault, SaslProxy
 from tests.support.waiting import wait_until
 
 TOPIC = "snews2.alert"
@@ -195,13 +198,57 @@ def test_rejected_credentials_are_named_and_retried_with_a_backoff(start_listene
         config = {"sasl.oauthbearer.token.endpoint.url": f"http://127.0.0.1:{server.server_port}/token"}
         listener = start_listener("gcn", f"--credentials={credentials_path}", kafka_config=config)
         listener.wait_for_request("alarm", "invalid_client")
-        # Both consumers try after 0, 10 and 30 s. Without a backoff, librdkafka tries every 10 s.
+        # Both consumers try after 0, 15 and 40 s. Without a backoff, librdkafka tries every 10 s.
         thread.join(25)
         server.shutdown()
     assert 2 <= len(request_paths) <= 4
     assert all("rejects the credentials" in cause for cause in listener.list_requests("alarm"))
 
 
-def test_a_rejection_of_only_the_metadata_consumer_is_named(start_listener, monkeypatch):
-    monkeypatch.setenv("REJECTED_CONSUMER_INDEX", "1")
-    start_listener("snews").wait_for_request("alarm", "rejects the credentials: SASL authentication error")
+@pytest.fixture
+def proxy(broker):
+    for partition in range(2):
+        broker.call_mock("partition_set_leader", TOPIC, partition, 1)
+    broker.call_mock("broker_set_down", 2)
+    with SaslProxy(broker) as proxy:
+        broker.connect_producer()
+        yield proxy
+        proxy.shutdown()
+
+
+@pytest.mark.parametrize("fault", [AuthenticationFault.DISCONNECT, AuthenticationFault.TRUNCATE])
+def test_a_transport_error_during_authentication_is_no_rejection(broker, proxy, start_listener, fault):
+    listener = start_listener("snews", kafka_config=CLIENT_CONFIG)
+    listener.wait_for_cleared_alarm()
+    proxy.fault = fault
+    proxy.close_connections()
+    wait_until(lambda: proxy.fault_count >= 4)
+    proxy.fault = None
+    broker.publish_snews(TOPIC, "after the fault")
+    listener.wait_for_request("alert", "after the fault")
+    assert not any("rejects" in cause for cause in listener.list_requests("alarm"))
+
+
+def test_a_rejection_is_named_and_closes_no_connection_that_fetches(broker, proxy, start_listener):
+    listener = start_listener("snews", kafka_config=CLIENT_CONFIG)
+    listener.wait_for_cleared_alarm()
+    proxy.fault = AuthenticationFault.REJECT
+    proxy.close_connections(keeps_fetching=True)
+    listener.wait_for_request("alarm", "wrong password")
+    time.sleep(REJECTION_TIMEOUT_S + 1)
+    broker.publish_snews(TOPIC, "during the rejection")
+    listener.wait_for_request("alert", "during the rejection")
+    assert "rejects the credentials" in listener.list_requests("alarm")[-1]
+    proxy.fault = None
+    listener.wait_for_cleared_alarm()
+
+
+def test_the_listener_returns_after_a_rejection_of_every_connection(broker, proxy, start_listener):
+    proxy.fault = AuthenticationFault.REJECT
+    listener = start_listener("snews", kafka_config=CLIENT_CONFIG)
+    listener.wait_for_request("alarm", "rejects the credentials")
+    wait_until(lambda: "disconnecting for 10 s" in listener.log_path.read_text())
+    proxy.fault = None
+    broker.publish_snews(TOPIC, "during the backoff")
+    listener.wait_for_request("alert", "during the backoff")
+    listener.wait_for_cleared_alarm()

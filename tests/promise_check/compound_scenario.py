@@ -43,7 +43,7 @@ class CompoundScenario(Scenario):
         # A disk whose sync has failed stays out of service until its process restarts.
         self._run_command("sim", "fault", "kill", self._list_replicas(slot)[0])
 
-    def pause_both_writers(self):
+    def pause_all_writers(self):
         with self._inject_fault("pause", *self._list_writers(self._choose_slot()), duration_s=LONG_FAULT_S):
             self._send_new_alert()
 
@@ -101,14 +101,14 @@ class CompoundScenario(Scenario):
         time.sleep(1)
         self._client.send_run_command("resume")
 
-    def kill_both_writers_without_control_plane(self):
+    def kill_all_writers_without_control_plane(self):
         """Their successors resume the leases, so nothing is lost."""
         writers = self._list_writers(self._choose_slot())
         with self._pause_control_plane(), self._inject_fault("kill", *writers, hides_progress=True):
             self._send_new_alert()
             time.sleep(LONG_FAULT_S)
 
-    def pause_both_writers_without_control_plane(self):
+    def pause_all_writers_without_control_plane(self):
         self._stop_races()
         writers = self._list_writers(slot := self._choose_slot())
         fields = expect_loss("ring_overrun") | {"lost_lookback_s": PRETRIGGER_S, "slot_without_writers": slot["slot"]}
@@ -175,7 +175,7 @@ class CompoundScenario(Scenario):
         return f"rack/{self._find_rack(self._choose_slot()['server'])}"
 
     def _list_writers(self, slot):
-        prefixes = tuple(f"process/readout-{slot[key]}-" for key in ("server", "standby_server"))
+        prefixes = tuple(f"process/readout-{slot[key]}-" for key in ("server", "standby_server", "auxiliary_server"))
         return [target for target in self._list_processes("readout") if target.startswith(prefixes)]
 
     def _list_storage_outside_one_rack(self):
@@ -198,10 +198,10 @@ COMPOUND_STEPS = (
     CompoundScenario.drop_rack_packets_without_control_plane,
     CompoundScenario.slow_down_disk_without_control_plane,
     CompoundScenario.cut_owner_from_frontend_with_starved_control_plane,
-    CompoundScenario.pause_both_writers,
+    CompoundScenario.pause_all_writers,
     CompoundScenario.pause_two_replicas,
     CompoundScenario.kill_two_replicas_without_control_plane,
-    CompoundScenario.kill_both_writers_without_control_plane,
+    CompoundScenario.kill_all_writers_without_control_plane,
     CompoundScenario.cut_owner_from_standby_and_controllers,
     CompoundScenario.roll_back_replica_and_kill_leaders,
     CompoundScenario.step_wall_clocks_without_surface_link,
@@ -210,7 +210,7 @@ COMPOUND_STEPS = (
 )
 OUTAGE_STEPS = (
     CompoundScenario.fill_all_storage,
-    CompoundScenario.pause_both_writers_without_control_plane,
+    CompoundScenario.pause_all_writers_without_control_plane,
     CompoundScenario.restart_storage_without_control_plane,
     CompoundScenario.pause_storage_outside_one_rack,
     CompoundScenario.stop_frontend_and_kill_leaders,

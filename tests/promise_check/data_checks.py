@@ -15,12 +15,14 @@ from tests.promise_check.record import (
     list_losses,
     list_windows,
 )
+from tests.promise_check.reply_checks import merge_ranges
 
 RESUME_LIMIT_S = 10.0
 # A fault that exceeds the design may also lose what was produced this long before it and was not saved yet.
 UNSAVED_MARGIN_S = 2.0
 # A start or resume counts as just before an outage if it is this close to it.
 SCHEDULE_DELAY_S = 1.0
+TRIGGER_STREAMS = ("triggered", "decisions")
 
 
 def check_tiling(record):
@@ -51,10 +53,13 @@ def check_gap_reports(record):
     for label, stream, window in list_windows(record):
         logs = list_logs(window)
         exported = merge_gap_rows([log["slot"], log["stream"], *gap] for log in logs for gap in log["gaps"])
-        listed = merge_gap_rows(map(parse_gap_row, window["gaps"]))
+        rows = merge_gap_rows(map(parse_gap_row, window["gaps"]))
+        # The export of a run has no trigger stream. `trigger_checks` judges what the records lack.
+        listed = {row for row in rows if row[1] not in TRIGGER_STREAMS}
         if exported != listed:
             yield f"{label}: the files and `get gaps` differ in {sorted(exported ^ listed)[:4]}"
         lost_ticks = sum(end - start for log in logs for start, end, _ in list_losses(log))
+        lost_ticks += sum(end - start for _, _, start, end, reason in rows - listed if reason in LOSS_REASONS)
         if (int(window["lost_ticks"]), int(window["pending_ticks"])) != (lost_ticks, 0):
             counts = f"lost_ticks={window['lost_ticks']} pending_ticks={window['pending_ticks']}"
             yield f"{label} reports {counts}, but its files have lost_ticks={lost_ticks}"
@@ -147,16 +152,22 @@ def check_ring_headroom(record):
 
 
 def check_saved_ticks(record):
-    """What was reported as saved before a fault is not lost afterwards."""
+    """What was reported as saved before a fault is not lost afterwards.
+
+    A hole that was listed as `pending` and ended at or before the saved tick was not reported as saved.
+    """
     losses = [(label, log, gap) for label, log in iterate_logs(record) for gap in list_losses(log)]
     for checkpoint in record["checkpoints"]:
         saved_ticks = {slot["slot"]: slot["saved_ticks"] for slot in checkpoint["slots"]}
         known_losses = defaultdict(list)
         for slot, stream, start_tick, end_tick, reason in merge_gap_rows(map(parse_gap_row, checkpoint["gaps"])):
-            known_losses[slot, stream, reason].append((start_tick, end_tick))
+            is_hole = reason == "pending" and end_tick <= int(saved_ticks[slot][stream])
+            known_losses[slot, stream, "hole" if is_hole else reason].append((start_tick, end_tick))
         for label, log, (start_tick, end_tick, reason) in losses:
             end_tick = min(end_tick, int(saved_ticks[log["slot"]][log["stream"]]))
-            ranges = known_losses[log["slot"], log["stream"], reason]
+            ranges = merge_ranges(
+                tick_range for key in (reason, "hole") for tick_range in known_losses[log["slot"], log["stream"], key]
+            )
             if start_tick < end_tick and not any(start <= start_tick and end_tick <= end for start, end in ranges):
                 yield f"{label}: [{start_tick}, {end_tick}) was reported as saved, and now has reason={reason}"
 
@@ -199,8 +210,10 @@ def check_followers(record):
     for slot in record["slots"]:
         for call in list_calls(record, f"/slots/{slot}/log"):
             if "end_tick" not in call["parameters"]:
-                followed_blocks[slot, call["parameters"]["stream"]] += call["response"]
-    for (slot, stream), blocks in followed_blocks.items():
+                followed_blocks[slot, call["parameters"]["stream"], "min_epoch" in call["parameters"]] += call[
+                    "response"
+                ]
+    for (slot, stream, has_min_epoch), blocks in followed_blocks.items():
         is_contiguous = all(earlier["end_tick"] == later["start_tick"] for earlier, later in pairwise(blocks))
         is_missing = not blocks and any(window_stream == stream for _, window_stream, _ in list_windows(record))
         if is_missing or not is_contiguous or any(block["corrupt_ticks"] for block in blocks):
@@ -209,6 +222,8 @@ def check_followers(record):
         rows = [row for block in blocks for row in block["fragments"]]
         if any(later[2] < earlier[2] for earlier, later in pairwise(rows)):
             yield f"the follower of slot={slot} stream={stream} received a decreasing epoch"
+        if not has_min_epoch and any(row[2] for row in rows):
+            yield f"the follower of slot={slot} stream={stream} received an epoch other than 0 without min_epoch"
         # Two writers can save one tick, and a read without an end may show either's epoch. See `follower_epochs`.
         followed = {(*row[:2], *row[3:]) for row in rows}
         for label, log in iterate_logs(record):

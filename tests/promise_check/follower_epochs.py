@@ -24,7 +24,7 @@ def read_saves(trace_directory, slots):
     streams, saves = {code: stream for stream, code in STREAM_CODES.items()}, []
     for path in trace_directory.glob("*.saves"):
         for _, slot, stream_code, epoch, start_tick, end_tick in SAVE_RECORD.iter_unpack(path.read_bytes()):
-            if slot in slots:
+            if slot in slots and stream_code in streams:
                 saves.append([slot, streams[stream_code], start_tick, end_tick, epoch])
     return saves
 
@@ -67,7 +67,7 @@ def iterate_followed_epochs(record):
     }
     for slot in {slot for slot, _, _ in exported_epochs}:
         for call in list_calls(record, f"/slots/{slot}/log"):
-            if "end_tick" in call["parameters"]:
+            if "min_epoch" not in call["parameters"]:
                 continue
             for row in (row for block in call["response"] for row in block["fragments"]):
                 if (key := (slot, call["parameters"]["stream"], row[0])) in exported_epochs:

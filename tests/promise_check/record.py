@@ -5,7 +5,15 @@ from statistics import median
 TICKS_PER_SECOND = 62_500_000
 PRETRIGGER_S = 5
 REPLICA_COUNT = 2
-LOSS_REASONS = {"ring_overrun", "no_capacity", "frontend_down", "alert_late", "storage_full", "storage_lost"}
+LOSS_REASONS = {
+    "ring_overrun",
+    "no_capacity",
+    "frontend_down",
+    "alert_late",
+    "storage_full",
+    "storage_lost",
+    "cause_unknown",
+}
 
 
 def list_calls(record, path):

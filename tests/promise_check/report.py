@@ -1,10 +1,18 @@
 """Applies every check to a record."""
 
-from tests.promise_check import data_checks, final_reads, follower_epochs, reply_checks, run_checks
+from tests.promise_check import data_checks, final_reads, follower_epochs, reply_checks, run_checks, trigger_checks
 from tests.promise_check.record import TICKS_PER_SECOND, compute_clock_offset, iterate_logs, list_calls, list_losses
 
 MAX_LISTED_VIOLATION_COUNT = 5
+
+
+def check_steps(record):
+    """Every step reached its end."""
+    yield from record["step_errors"]
+
+
 CHECKS = {
+    "steps": [check_steps],
     "P1": [
         data_checks.check_payloads,
         data_checks.check_gap_reports,
@@ -35,13 +43,19 @@ CHECKS = {
         run_checks.check_run_boundaries,
         data_checks.check_intended_gaps,
     ],
+    "triggers": [
+        trigger_checks.check_record_counts,
+        trigger_checks.check_record_states,
+        trigger_checks.check_run_statistics,
+        trigger_checks.check_dead_time,
+    ],
 }
 
 
 def build_report(record):
     """A scenario that did not finish is a failure, and its incomplete record is not checked."""
     if record["errors"]:
-        return {"ok": False, "errors": record["errors"], "faults": record["faults"]}
+        return {"ok": False, "errors": [*check_steps(record), *record["errors"]], "faults": record["faults"]}
     violations = {
         check.__name__: {"promise": promise, "count": len(messages), "first": messages[:MAX_LISTED_VIOLATION_COUNT]}
         for promise, checks in CHECKS.items()
@@ -59,6 +73,7 @@ def measure_coverage(record):
         "run_command_count": len(run_checks.group_run_commands(record)),
         "run_count": len(record["runs"]),
         "dump_count": len(record["dumps"]),
+        "trigger_dispositions": trigger_checks.count_dispositions(record),
         "slot_outage_count": len(reply_checks.list_outages(record)),
         "fragment_count": sum(log["fragment_count"] for log in logs),
         "final_fragment_count": final_reads.count_final_fragments(record),

@@ -45,7 +45,7 @@ def group_run_commands(record):
     """Return the calls of each request ID, in order."""
     groups = {}
     for call in record["calls"]:
-        if call["path"].startswith("/runs/"):
+        if call["path"].startswith("/runs/") and call["body"]:
             groups.setdefault(call["body"]["request_id"], []).append(call)
     return list(groups.values())
 

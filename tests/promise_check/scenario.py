@@ -1,6 +1,8 @@
 """Boots a cluster, injects faults under load, exports everything and returns the record."""
 
+import gzip
 import itertools
+import json
 import multiprocessing
 import os
 import random
@@ -12,6 +14,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
+from functools import partial
 
 from tests.promise_check.data_checks import check_archive_copies, find_resume_tick
 from tests.promise_check.data_formats import summarize_file
@@ -19,13 +22,19 @@ from tests.promise_check.follower_epochs import TRACE_DIRECTORY_VARIABLE, read_s
 from tests.promise_check.record import PRETRIGGER_S, REPLICA_COUNT, TICKS_PER_SECOND, iterate_logs
 from tests.promise_check.recorder import RETRY_TIMEOUT_S, HttpClient, Recorder, ScenarioError
 from tests.promise_check.reply_checks import DETECTION_LIMIT_S
+from tests.promise_check.save_traces import open_raw_saves
 from tests.promise_check.workload import Workload, request_running_state
 
 # Longer than the ring and the limit of P5, so that the end of a fault cannot hide a missing failover.
 LONG_FAULT_S = 12.0
 SHORT_FAULT_S = 3.0
 TAKEOVER_LIMIT_S = 3.0
+# If no run has started after this time with 1% of a core for each controller, their share rises to 4.2% on `small`.
+MIN_CPU_DURATION_S = 30
+START_CPU_PERCENT_PER_SERVER = 0.3
 FOLLOWER_COUNT = 6
+# `record_scenario` leaves these in its directory.
+RECORD_NAME, LOG_NAME = "record.json.gz", "cluster.log"
 EXPORT_CONCURRENCY = min(9, len(os.sched_getaffinity(0)))
 # How far a second alert's trigger precedes the first one's. The ring leaves 3.5 s for both alerts and the failover.
 BACKFILL_S = 1.5
@@ -42,11 +51,12 @@ ARCHIVE_BACKLOG_TIMEOUT_S = 320
 
 
 class Scenario:
-    def __init__(self, recorder, client, record):
+    def __init__(self, recorder, client, record, trace_directory):
         self._recorder = recorder
         self._run_command = recorder.run_command
         self._client = client
         self._record = record
+        self._trace_directory = trace_directory
         self._active_fault_count = 0
         self._first_alert_time = 0.0
         self._random = random.Random(record["seed"])
@@ -167,9 +177,17 @@ class Scenario:
             self._wait_until(f"takeover from the starved controllers on {servers}", are_all_replaced, TAKEOVER_LIMIT_S)
 
     def starve_all_controllers(self):
-        """A run starts during the fault, which then outlasts the ring. The racing operators go on."""
-        targets, options = self._list_processes("controller"), ["--cpu-percent=1"]
+        """A run starts during the fault, which then outlasts the ring. The racing operators go on.
+
+        Whether 1% of a core suffices for a start depends on the machine's speed and the cluster's size. So the share
+        rises, without a pause in the fault, if no run has started in time. It is 1% again once one has.
+        """
+        targets = self._list_processes("controller")
+        start_cpu_percent = min(100, START_CPU_PERCENT_PER_SERVER * len(self._client.get_json("/servers")))
+        limit_cpu = partial(self._run_command, "sim", "fault", "slow-cpu", *targets, "--cpu-percent=1")
+        options = [f"--cpu-percent={start_cpu_percent:g}"]
         with self._inject_fault("slow-cpu", *targets, options=options, hides_progress=True):
+            limit_cpu(f"--duration={MIN_CPU_DURATION_S}s")
             (run,) = self._client.get_json("/runs", limit=1)
             self._client.send_run_command("stop")
 
@@ -178,6 +196,7 @@ class Scenario:
                 return is_running and self._client.get_json("/runs", limit=1)[0]["number"] > run["number"]
 
             self._wait_until("start with starved controllers", is_later_run_running)
+            limit_cpu()
             time.sleep(LONG_FAULT_S)
 
     def advance_frontend_clock(self):
@@ -216,6 +235,21 @@ class Scenario:
         time.sleep(SHORT_FAULT_S)
         with self._inject_fault("power-loss", "all", is_tolerated=False):
             pass
+
+    def run_step(self, step):
+        """Record a failed step in `step_errors` and end its faults, so that the other checks still get a record."""
+        self.wait_until_healthy()
+        print_progress(f"Step {step.__name__}")
+        try:
+            step(self)
+        except ScenarioError as error:
+            self._record["step_errors"].append(f"{step.__name__}: {error}")
+            print_progress(f"Failed: {error}")
+            for fault in self._record["faults"]:
+                if "recovery_time" not in fault:
+                    fault.setdefault("restore_time", time.monotonic())
+            self._active_fault_count = 0
+            self._run_command("sim", "restore", "all")
 
     def wait_until_healthy(self):
         # Status may be cached, so the first answer can precede the latest fault.
@@ -258,6 +292,8 @@ class Scenario:
             shutil.rmtree(directory)
             gaps = self._run_command("get", "gaps", *selection)
             verification = self._run_command("verify", *selection, allowed_exit_codes=(0, 1), config_path=config_path)
+            # A `verify` that fails with an error prints no report.
+            verification = verification or {"ok": False, "violations": ["the command printed no report"]}
             return {**window, "files": files, "gaps": gaps, "verification": verification}
 
         config_paths = itertools.cycle(self._recorder.write_rotated_configs())
@@ -325,15 +361,16 @@ class Scenario:
             f"present_tick>{alert_tick}",
             lambda: int(self._client.get_json("/status")["present_tick"] or 0) > alert_tick,
         )
-        self._first_alert_time = time.monotonic()
-        dump = self._send_alert(f"after-{idle_tick}", is_drill=is_drill)
+        # On `lab`, `/slots` and the followers show a dump's first saves several seconds late, so this reads the traces.
+        with open_raw_saves(self._trace_directory) as saves:
+            self._first_alert_time = time.monotonic()
+            dump = self._send_alert(f"after-{idle_tick}", is_drill=is_drill)
 
-        def is_start_saved():
-            slots = self._client.get_json("/slots")
-            results = [int(slot["saved_ticks"]["raw"]) > int(dump["start_tick"]) for slot in slots]
-            return any(results) if self._measure_alert_delay() else all(results)
+            def is_start_saved():
+                slot_count = saves.count_slots_saved_beyond(int(dump["start_tick"]))
+                return slot_count >= (1 if self._measure_alert_delay() else len(self._record["slots"]))
 
-        self._wait_until(f"raw saved_tick>{dump['start_tick']}", is_start_saved)
+            self._wait_until(f"raw saved_tick>{dump['start_tick']}", is_start_saved)
         return dump
 
     def _wait_until_raw_tick_is_saved(self, tick):
@@ -422,12 +459,20 @@ class Scenario:
         return next(server["rack"] for server in self._client.get_json("/servers") if server["name"] == server_name)
 
     def _choose_slot(self):
-        return self._client.get_json(f"/slots/{self._random.choice(self._followed_slots)}")
+        """Return a current description, because the steps inject faults into the processes that it names."""
+        path, description = f"/slots/{self._random.choice(self._followed_slots)}", {}
+
+        def refresh_description():
+            description.update(self._client.get_json(path))
+            return not description["age_s"]
+
+        self._wait_until(f"current reply of {path}", refresh_description)
+        return description
 
     def _record_fault(self, name, **fields):
         fault = {"name": name, "time": time.monotonic(), "is_tolerated": True, "load_average": os.getloadavg()[0]}
         self._record["faults"].append(fault := fault | fields)
-        print(f"Injected {name}", file=sys.stderr)
+        print_progress(f"Injected {name}")
         return fault
 
     @contextmanager
@@ -448,6 +493,10 @@ class Scenario:
         time.sleep(max(0, end_time - time.monotonic()))
         fault["restore_time"] = time.monotonic()
         self._run_command("sim", "restore", *targets)
+
+
+def print_progress(message):
+    print(f"{time.strftime('%T')} {message}", file=sys.stderr)
 
 
 def format_controller_targets(servers):
@@ -498,29 +547,38 @@ ALL_STEPS = (
 )
 
 
+def copy_process_output(cluster_directory, output_path):
+    with output_path.open("w") as output:
+        for path in sorted(cluster_directory.glob("*/**/logs/*.log")):
+            output.writelines(f"{path.stem} {line}\n" for line in path.read_text(errors="replace").splitlines())
+
+
 def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS, overrides=(), scenario_type=Scenario):
     recorder = Recorder(directory / "cluster")
     record = {key: [] for key in ("faults", "checkpoints", "capacity_shortages", "errors", "runs", "dumps")}
-    record.update(profile=profile, seed=seed, dump_duration_s=dump_duration_s, cancelled_drills=[])
+    record.update(profile=profile, seed=seed, dump_duration_s=dump_duration_s, cancelled_drills=[], step_errors=[])
     options = [f"--set={override}" for override in (f"dump.duration_s={dump_duration_s}", *overrides)]
     environment = os.environ | {TRACE_DIRECTORY_VARIABLE: str(directory)}
     recorder.run_command("sim", "up", "--profile", profile, *options, environment=environment)
     try:
         with closing(HttpClient(recorder)) as client:
-            scenario = scenario_type(recorder, client, record)
+            scenario = scenario_type(recorder, client, record, directory)
             try:
-                for run_step in steps:
-                    scenario.wait_until_healthy()
-                    run_step(scenario)
+                for step in steps:
+                    scenario.run_step(step)
                 scenario.wait_until_healthy()
+                print_progress("Stopping the run")
                 scenario.finish_capture()
             finally:
                 record["errors"] += scenario.workload.stop_clients()
+            print_progress("Exporting")
             scenario.export_windows(directory / "exports")
+            print_progress("Waiting for archive copies")
             scenario.wait_for_archive_copies()
     except ScenarioError as error:
         record["errors"].append(str(error))
     finally:
+        copy_process_output(directory / "cluster", directory / LOG_NAME)
         recorder.run_command("sim", "down")
     record["saves"] = read_saves(directory, {log["slot"] for _, log in iterate_logs(record) if log["fragments"]})
     record.update(calls=recorder.calls, commands=recorder.commands)
@@ -528,4 +586,5 @@ def record_scenario(directory, profile, seed, dump_duration_s, steps=ALL_STEPS, 
         ticks = [find_resume_tick(record, fault) for fault in faults]
         for fault, save_time in zip(faults, read_save_times(directory, record["slots"], ticks), strict=True):
             fault["save_time"] = save_time
+    (directory / RECORD_NAME).write_bytes(gzip.compress(json.dumps(record).encode(), compresslevel=1))
     return record

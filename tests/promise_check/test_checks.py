@@ -4,13 +4,16 @@ import copy
 import struct
 from functools import reduce
 from operator import getitem
+from unittest.mock import Mock
 
 import pytest
 from crc32c import crc32c
 
 from tests.promise_check.data_formats import summarize_fragments
 from tests.promise_check.record import TICKS_PER_SECOND as SECOND
+from tests.promise_check.recorder import ScenarioError
 from tests.promise_check.report import CHECKS, build_report
+from tests.promise_check.scenario import Scenario
 
 CHECKS_BY_NAME = {check.__name__.removeprefix("check_"): check for checks in CHECKS.values() for check in checks}
 FRAGMENT = [10 * SECOND, 11 * SECOND, 1, 16, 99]
@@ -58,13 +61,19 @@ def build_record(path="errors", value=()):
     outage_status = status | {"health": "degraded", "present_tick": None, "conditions": [{"key": alarm["key"]}]}
     fault = {"name": "kill", "request_time": 14, "time": 14, "is_tolerated": True, "load_average": 1}
     hidden_fields = {"hides_progress": True, "save_time": 22}
+    trigger = {"id": "t", "start_tick": str(SECOND), "end_tick": str(2 * SECOND), "slots": "0-1"}
+    statistics = {f"{state}_count": 0 for state in ("incomplete", "pending", "prescaled")}
+    trigger_run = {"number": 1, "statistics": statistics | {"complete_count": 1, "dead_time": {}}}
+    trigger_run["records"] = [trigger | {"number": 1, "state": "complete", "missing": []}]
+    result = trigger | {"disposition": "accepted", "run_number": 1, "unconfirmed_slots": []}
     calls = {
+        "triggers": build_call(12, "/triggers", {"results": [result]}),
         "status": build_call(14.5, "/status", status),
         "alarms": build_call(14.5, "/alarms", [{"severity": "critical", "state": "cleared"}]),
         "start": build_call(10, "/runs/start", build_run(1, "running"), request_id="a"),
         "racing_start": build_call(9.9, "/runs/start", {"message": "run 1 is running"}, 409, request_id="b"),
         "retry": build_call(11, "/runs/start", build_run(1, "running"), request_id="a"),
-        "follow": build_call(12, "/slots/0/log", [block, next_block], parameters={"stream": "reduced"}),
+        "follow": build_call(12, "/slots/0/log", [block, next_block], parameters={"stream": "reduced", "min_epoch": 0}),
         "final_follow": build_call(
             19,
             "/slots/0/log",
@@ -87,9 +96,11 @@ def build_record(path="errors", value=()):
     record = {
         "calls": calls,
         "slots": [0, 1],
+        "trigger_runs": [trigger_run],
         "saves": [[0, "reduced", 10 * SECOND, 12 * SECOND, 1], [0, "reduced", 11 * SECOND, 12 * SECOND, 2]],
         "dump_duration_s": 8,
         "cancelled_drills": [],
+        "step_errors": [],
         "faults": [
             fault,
             fault | {"time": 21, "restore_time": 24, "slot_without_writers": 1} | hidden_fields,
@@ -109,6 +120,7 @@ def build_record(path="errors", value=()):
 
 
 DEFECTS = [
+    ("steps", "step_errors", ["timeout"]),
     ("tiling", f"{LOG}.spans", [[10 * SECOND, 12 * SECOND, 1], [12 * SECOND + 1, 20 * SECOND, 1]]),
     ("tiling", f"{LOG}.spans", [[10 * SECOND, 12 * SECOND, 1], [12 * SECOND - 1, 20 * SECOND, 1]]),
     ("tiling", f"{LOG}.spans", [[12 * SECOND, 20 * SECOND, 1], [10 * SECOND, 12 * SECOND, 1]]),
@@ -179,6 +191,10 @@ DEFECTS = [
     ("alert_windows", "dumps.0.files.0.logs.1.spans.0.1", 29 * SECOND),
     ("alert_windows", "calls.alert.end_time", 21),
     ("deferred_stops", "runs.1.stop_tick", str(25 * SECOND)),
+    ("record_counts", "trigger_runs.0.records", []),
+    ("record_states", "trigger_runs.0.records.0.state", "pending"),
+    ("run_statistics", "trigger_runs.0.statistics.complete_count", 2),
+    ("dead_time", "calls.triggers.response.results.0.disposition", "rate_limited"),
 ]
 
 
@@ -198,13 +214,41 @@ def test_followers_epoch_must_not_decrease_from_one_page_to_the_next(epoch, expe
     block = {"start_tick": 12 * SECOND, "end_tick": 13 * SECOND, "corrupt_ticks": []}
     block["fragments"] = [[12 * SECOND, 13 * SECOND, epoch, 16, 99]]
     record["runs"][0]["files"][0]["logs"][0]["fragments"] += block["fragments"]
-    record["calls"].append(build_call(13, "/slots/0/log", [block], parameters={"stream": "reduced"}))
+    record["calls"].append(build_call(13, "/slots/0/log", [block], parameters={"stream": "reduced", "min_epoch": 1}))
     violations = list(CHECKS_BY_NAME["followers"](record))
     assert ["decreasing epoch" in violation for violation in violations] == expected_count * [True]
 
 
+@pytest.mark.parametrize(("epoch", "expected_count"), [(0, 0), (1, 1)])
+def test_follower_without_min_epoch_must_get_epoch_0(epoch, expected_count):
+    record = build_record()
+    blocks = next(call for call in record["calls"] if "min_epoch" in (call["parameters"] or {}))["response"]
+    blocks = [block | {"fragments": [[*row[:2], epoch, *row[3:]] for row in block["fragments"]]} for block in blocks]
+    record["calls"].append(build_call(13, "/slots/0/log", blocks, parameters={"stream": "reduced"}))
+    violations = list(CHECKS_BY_NAME["followers"](record))
+    assert ["without min_epoch" in violation for violation in violations] == expected_count * [True]
+
+
+@pytest.mark.parametrize(("start_s", "end_s", "expected_count"), [(11, 12, 0), (11.5, 12, 1), (11, 14, 1)])
+def test_only_a_listed_hole_before_the_saved_tick_may_become_a_loss(start_s, end_s, expected_count):
+    record = build_record(f"{LOG}.gaps", [[11 * SECOND, 12 * SECOND, "no_capacity"]])
+    bounds = {"start_tick": start_s * SECOND, "end_tick": end_s * SECOND}
+    record["checkpoints"][0]["gaps"] = [{"slot": 1, "stream": "reduced", "reason": "pending", **bounds}]
+    assert len(list(CHECKS_BY_NAME["saved_ticks"](record))) == expected_count
+
+
 def test_unfinished_scenario_fails():
     assert not build_report(build_record("errors", ["timeout"]))["ok"]
+
+
+def test_failed_step_ends_its_faults_and_fails_the_report():
+    record, restored_fault, active_fault = build_record(), {"recovery_time": 1}, {}
+    scenario = Mock(_record={"faults": [restored_fault, active_fault], "step_errors": record["step_errors"]})
+    Scenario.run_step(scenario, Mock(__name__="pause_owner", side_effect=ScenarioError("timeout")))
+    scenario._run_command.assert_called_once_with("sim", "restore", "all")
+    assert "restore_time" in active_fault and "restore_time" not in restored_fault
+    report = build_report(record)
+    assert not report["ok"] and report["violations"]["check_steps"]["first"] == ["pause_owner: timeout"]
 
 
 def test_every_check_has_a_defect():

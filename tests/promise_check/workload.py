@@ -49,16 +49,30 @@ class Workload:
         ]
         self._operators.append(self._start_client(0, self._restart_runs))
         self._readers = [self._start_client(index, self._poll_slots) for index in range(3)]
-        # `/slots` has no answer without a controller, and must not keep `/status` from being asked then.
+        # `/slots` can lack an answer without a control plane, and must not keep `/status` from being asked then.
         self._readers += [self._start_client(index, self._poll_path, "/status") for index in range(3)]
         self._readers.append(self._start_client(0, self._poll_path, "/alarms"))
         self._readers.append(self._start_client(0, self._poll_dump_reports))
         self._follower_ticks = {(slot, stream): 0 for slot in followed_slots for stream in STREAM_CODES}
+        self._plain_follower_ticks = {(followed_slots[0], stream): 0 for stream in STREAM_CODES}
         self._readers += [self._start_client(log[0], self._follow_log, *log) for log in self._follower_ticks]
+        self._readers += [
+            self._start_client(log[0], self._follow_without_epoch, *log) for log in self._plain_follower_ticks
+        ]
         self._readers += [self._start_client(log[0], self._follow_final_log, *log) for log in self._follower_ticks]
 
     def have_followers_reached(self, stream_ticks):
-        return all(tick >= stream_ticks[stream] for (_, stream), tick in self._follower_ticks.items())
+        positions = [*self._follower_ticks.items(), *self._plain_follower_ticks.items()]
+        return all(tick >= stream_ticks[stream] for (_, stream), tick in positions)
+
+    def start_repeating(self, endpoint_index, interval_s, function, *arguments):
+        """Call `function` with a client of its own and `arguments` until `stop_clients`."""
+
+        def call_repeatedly(client):
+            while not self._reads_ended.wait(interval_s):
+                function(client, *arguments)
+
+        self._readers.append(self._start_client(endpoint_index, call_repeatedly))
 
     def stop_operators(self):
         self._races_ended.set()
@@ -115,6 +129,14 @@ class Workload:
             epoch = max([epoch, *(row[2] for block in call["response"] for row in block["fragments"])])
             if call["response"]:
                 self._follower_ticks[slot, stream] = call["response"][-1]["end_tick"]
+
+    def _follow_without_epoch(self, client, slot, stream):
+        """This follower omits `min_epoch`, and asks another API server for each page."""
+        while not self._reads_ended.wait(0.1):
+            start_tick = self._plain_follower_ticks[slot, stream]
+            if blocks := read_log_page(client, slot, stream=stream, start_tick=start_tick, wait_s=1)["response"]:
+                self._plain_follower_ticks[slot, stream] = blocks[-1]["end_tick"]
+            client.switch_endpoint()
 
     def _follow_final_log(self, client, slot, stream):
         """This follower reads only up to the final tick, below which the log's epochs no longer change."""

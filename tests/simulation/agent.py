@@ -40,6 +40,7 @@ class SimulatedAgent:
         alerts = list(previous_agent.relay.alerts._synced_alerts) if previous_agent else []
         with patch("runctl.agent.alerts.load_alerts", lambda _: alerts):
             self.relay = WindowRelay(context, self._link, lambda: spec, lambda *_: None)
+        self._link.on_schedule = self.relay.relay_stops
 
     async def run(self):
         router = Router()

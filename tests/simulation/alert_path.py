@@ -1,11 +1,13 @@
 """An API server's real direct path on each controller's server."""
 
-from functools import cache
+import asyncio
+from functools import cache, partial
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
+from runctl.api.errors import UnavailableError
 from runctl.api_server.alert_dispatch import AlertDispatcher
-from runctl.api_server.control_commands import build_stored_result, confirm_opened_windows
+from runctl.api_server.control_commands import build_stored_result, confirm_opened_windows, propose_windows
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.keys import STATE_PREFIX
@@ -53,18 +55,23 @@ class SimulatedApiServer:
             node_context=SimpleNamespace(node=node, network=cluster.create_network(node.address.host)),
             get_service=lambda service_type: services[service_type],
         )
+        context.run_controller = context.controller
         self._delivery = WindowDelivery(context)
         # The store guard matters only after a rollback of the store, which no seed has.
-        services = {StoreGuard: SimpleNamespace(commit_verified=self._mirror.commit), WindowDelivery: self._delivery}
+        services = {
+            StoreGuard: SimpleNamespace(commit_verified=self._mirror.commit, verify_store=AsyncMock()),
+            WindowDelivery: self._delivery,
+        }
         self.dispatcher = AlertDispatcher(context)
         for service in (self._mirror, self._delivery, self.dispatcher):
             start_service(cluster, service.run())
 
     async def commit_change(self, edit, on_commit=lambda: None):
         """Return whether `edit` was committed. Raise OutcomeUnknownError if writers do not confirm its windows."""
+        propose = partial(propose_windows, self._delivery)
         try:
-            change, outcome = await commit_edit(self._cluster, self._mirror.store, self._mirror.commit, edit)
-        except (TransportError, StoreUnavailableError):
+            change, outcome = await commit_edit(self._cluster, self._mirror.store, self._mirror.commit, edit, propose)
+        except (TransportError, StoreUnavailableError, UnavailableError):
             return False
         if outcome is not Outcome.APPLIED:
             return False
@@ -73,7 +80,7 @@ class SimulatedApiServer:
         return True
 
 
-async def commit_edit(cluster, store, commit, edit):
+async def commit_edit(cluster, store, commit, edit, propose=None):
     """Apply `edit` to the control record in `store`, and return the change and the outcome of `commit`.
 
     Like a real API server, this decides again if the controller has changed the record since it was read.
@@ -83,6 +90,8 @@ async def commit_edit(cluster, store, commit, edit):
         control = CONTROL.decode(entry.value) if entry.value else None
         change = ControlChange(control, cluster.spec, cluster.get_present_tick(), "operator")
         edit(change)
+        if propose:
+            await propose(change, asyncio.get_running_loop().time())
         result = await commit(change.build_transaction(entry.revision))
         if result.outcome is not Outcome.REFUSED:
             return change, result.outcome

@@ -5,8 +5,9 @@ import re
 from collections import defaultdict, deque
 from unittest.mock import patch
 
-from runctl.log import completion, copysets, replication, window
-from runctl.readout import capture, scheduler
+from runctl.log import batches, completion, copysets, replication, window
+from runctl.readout import proxy_service
+from runctl.readout.core import groups, planner, proxies, ring_reads
 from runctl.sim.frontend import generator
 from runctl.storage import copier, group_commit
 from runctl.storage.batch import count_payload_bytes
@@ -16,7 +17,11 @@ from runctl.transport.codec import encode_value
 from tests.simulation import network
 
 BYTE_SCALE = 512
-SCALED_MODULES = (completion, copysets, replication, window, capture, scheduler, generator, copier, group_commit)
+SCALED_MODULES = (
+    *(batches, completion, copysets, replication, window),
+    *(groups, planner, proxies, ring_reads, proxy_service),
+    *(generator, copier, group_commit),
+)
 SEGMENT_BYTES = 2**19
 
 

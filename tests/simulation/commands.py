@@ -6,6 +6,7 @@ import contextlib
 from msgspec.structs import replace
 
 from runctl.api_server.alert_dispatch import DIRECT_PATH_DELAY_S
+from runctl.api_server.window_delivery import PROPOSAL_WAIT_S
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import Outcome, StoreUnavailableError, Transaction
 from runctl.model.control import RunSettings
@@ -16,6 +17,7 @@ from runctl.node.controller_client import ControllerClient
 from runctl.protocol.queries import MoveSlots, RebalanceSlots
 from runctl.protocol.windows import DeliverWindows
 from runctl.runs import dumps, transitions
+from runctl.runs.proposals import build_proposal
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
 from tests.simulation.alert_path import commit_edit, list_relay_nodes
@@ -49,8 +51,16 @@ class Operator:
         await self.commit_change(lambda change: transitions.configure_partition(change, self._partition))
         await asyncio.sleep(0.05)
         await self.commit_change(
-            lambda change: transitions.start_run(change, self._partition, RunSettings(**settings), [])
+            lambda change: transitions.start_run(change, self._partition, RunSettings(**settings), []),
+            self._propose_windows,
         )
+
+    async def _propose_windows(self, change, _decision_time):
+        if proposal := build_proposal(change.original, change.control):
+            request = DeliverWindows(needs_confirmation=False, proposal=proposal)
+            agents = list_relay_nodes(self._cluster)
+            calls = [self.peers.call(agent.address, request, PROPOSAL_WAIT_S) for agent in agents]
+            await asyncio.gather(*calls, return_exceptions=True)
 
     async def stop_run(self):
         await self.commit_change(lambda change: transitions.stop_run(change, self._partition, None))
@@ -119,9 +129,10 @@ class Operator:
             await asyncio.sleep(random.choice([0.02, 0.5, 2.0]) * random.random())
         await self.send_alert_by_both_paths(random.uniform(0, MAX_TRIGGER_AGE_S))
 
-    async def commit_change(self, edit):
+    async def commit_change(self, edit, propose=None):
+        """Without `propose`, the writers learn of `edit` only after its commit."""
         with contextlib.suppress(TransportError, StoreUnavailableError):
-            change, outcome = await commit_edit(self._cluster, self._store, self._store.commit, edit)
+            change, outcome = await commit_edit(self._cluster, self._store, self._store.commit, edit, propose)
             if outcome is Outcome.APPLIED and change.control.last_run_number != change.original.last_run_number:
                 self.started_run_numbers.append(change.control.last_run_number)
             return outcome

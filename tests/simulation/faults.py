@@ -54,8 +54,8 @@ def cut_power(cluster, names):
     next(cut)
     for name in names:
         cluster.kill_server(name)
-        if name in cluster.disks:
-            cluster.disks[name].lose_power(cluster.random)
+        if disk := cluster.disks.get(name) or cluster.archive_disks.get(name):
+            disk.lose_power(cluster.random)
     yield
     next(cut, None)
     for name in names:
@@ -148,21 +148,29 @@ def slow_down_cpu(cluster):
     return control_faults.throttle_nodes(cluster, [choose_node(cluster)], cluster.random.choice([0.002, 0.01, 0.03]))
 
 
+def restart_repeatedly(cluster, names):
+    """Each of `names` restarts at once, and up to three more times within two seconds."""
+    delays_s = [0.0, *(cluster.random.uniform(0.4, 2.0) for _ in range(cluster.random.randint(0, 3)))]
+    timers = [cluster.loop.call_later(delay_s, restart_nodes, cluster, names) for delay_s in delays_s]
+    yield
+    for timer in timers:
+        timer.cancel()
+
+
 def restart_writers_without_control_plane(cluster):
-    """Both writers of a slot restart up to four times, each perhaps with an older cache or with none."""
-    random, names = cluster.random, list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+    names = list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+    for _ in cluster.random.choice([pause_control_plane, lose_store_quorum])(cluster):
+        yield from restart_repeatedly(cluster, names)
 
-    def restart_writer(name):
-        versions = cluster.cache_files[name].versions
-        del versions[random.choice([len(versions), len(versions), random.randint(0, len(versions))]) :]
-        restart_nodes(cluster, [name])
 
-    for _ in random.choice([pause_control_plane, lose_store_quorum])(cluster):
-        delays_s = [0.0, *(random.uniform(0.4, 2.0) for _ in range(random.randint(0, 3)))]
-        timers = [cluster.loop.call_later(delay_s, restart_writer, name) for name in names for delay_s in delays_s]
-        yield
-        for timer in timers:
-            timer.cancel()
+def restart_storage_repeatedly(cluster):
+    return restart_repeatedly(cluster, [choose_node(cluster, NodeKind.STORAGE)])
+
+
+def cut_node_from_controllers(cluster):
+    """An owner then goes on under a retired lease, and a storage node misses its fence."""
+    host = get_host(cluster, choose_node(cluster, NodeKind.READOUT, NodeKind.STORAGE))
+    return cut_links(cluster, [host], [get_host(cluster, name) for name in cluster.list_names(NodeKind.CONTROLLER)])
 
 
 def open_window_before_control_outage(cluster):
@@ -492,6 +500,20 @@ MIXTURES = {
         isolate_owner_with_replicas,
         roll_back_disk,
         lose_store_quorum,
+        cut_one_link,
+        delay_packets,
+    ],
+    "rejoin": [
+        restart_storage_repeatedly,
+        restart_storage_repeatedly,
+        restart_writers_without_control_plane,
+        cut_node_from_controllers,
+        cut_node_from_controllers,
+        isolate_owner_with_replicas,
+        roll_back_disk,
+        wipe_disk_and_declare_lost,
+        lose_rack_power,
+        pause_control_plane,
         cut_one_link,
         delay_packets,
     ],

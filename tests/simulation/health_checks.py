@@ -7,10 +7,10 @@ from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
-from runctl.controller.run.processes.trigger_readiness import TriggerReadiness
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.health import compute_health
 from runctl.model.live_time import ReadinessSummary
+from runctl.process_control.trigger_readiness import TriggerReadiness
 from runctl.protocol.queries import GetHealth
 from runctl.transport.errors import TransportError
 from tests.simulation import scenario

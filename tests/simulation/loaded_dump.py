@@ -15,10 +15,10 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from runctl.controller.cell.capacity_monitor import CapacityMonitor
 from runctl.etcd.keys import EXTENTS, LOSSES, SLOTS, parse_log_key
 from runctl.model.chunks import INDEX_ENTRY
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream
+from runctl.model.leases import WriterRole
 from runctl.model.spec import DumpSpec, ServerSpec, SlotSpec
 from runctl.model.ticks import count_ticks, merge_ranges, subtract_ranges, to_seconds
 from runctl.readout.trace import SaveTrace
@@ -28,6 +28,7 @@ from runctl.sim.audit.log_checks import check_loss_records, index_ledgers
 from runctl.sim.frontend.ledger import Ledger, SessionWriter, list_session_files, read_session
 from runctl.sim.frontend.server import Rings
 from runctl.sim.frontend.settings import Burst, TrafficSettings, build_frontend_plans
+from runctl.slot_control.capacity_monitor import CapacityMonitor
 from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter, limit_rates
 from tests.simulation.commands import Operator
 from tests.simulation.faults import cut_power, pause_control_plane
@@ -93,6 +94,8 @@ class DumpMetrics:
     traffic_ratio: float = 0.0
     peak_queued_bytes: int = 0
     new_epoch_count: int = 0
+    # The slot and the writer of each of those leases that is an auxiliary one at the end.
+    new_auxiliary_writers: list = field(default_factory=list)
 
 
 def build_loaded_spec(load, random):
@@ -169,6 +172,7 @@ class LoadedWorld(VirtualCluster):
         lost_nodes = [name for name, node in self.nodes.items() if node.server.rack == self.load.lost_rack]
         impaired = {*lost_nodes, *list_impaired_writers(self, self.load.slowdowns)}
         healthy_keys = [key for key, record in self.read_table(SLOTS).items() if record.owner.node not in impaired]
+        initial_records = self.read_table(SLOTS)
         self._alert_time, initial_epoch_count = self.loop.time(), self._count_epochs()
         await operator.send_alert()
         self._start_background_task(self._spare_rates.sample_rates())
@@ -186,6 +190,11 @@ class LoadedWorld(VirtualCluster):
         metrics.healthy_move_count = sum(self.read_table(SLOTS)[key].move_count for key in healthy_keys)
         metrics.traffic_ratio = sum(link.byte_count for link in self._links.values()) / (5 * metrics.saved_bytes)
         metrics.new_epoch_count = self._count_epochs() - initial_epoch_count
+        metrics.new_auxiliary_writers = [
+            (record.slot, lease.writer.node)
+            for key, record in self.read_table(SLOTS).items()
+            if (lease := record.find_lease(WriterRole.AUXILIARY)) and lease.epoch > initial_records[key].last_epoch
+        ]
         self._audit_losses()
         metrics.avoidable_overruns = self._spare_rates.list_avoidable_overruns()
         return metrics
@@ -219,7 +228,7 @@ class LoadedWorld(VirtualCluster):
     def _count_queued_bytes(self):
         readouts = [self.daemons[name] for name in self.list_names(NodeKind.READOUT)]
         writers = [capture.writers[Stream.RAW] for readout in readouts for capture in readout.slots.captures.values()]
-        return BYTE_SCALE * sum(batch.byte_count for writer in writers for batch in writer.queue)
+        return BYTE_SCALE * sum(writer.count_queued_bytes() for writer in writers)
 
     def _record_save(self, slot, _stream_code, epoch, start_tick, end_tick):
         metrics = self.metrics

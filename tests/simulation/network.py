@@ -119,13 +119,17 @@ class SimulatedNetwork:
     def listen_datagrams(self, address):
         queue = self._fabric.datagram_queues[address] = []
 
-        def receive_datagrams():
+        def receive_aged_datagrams():
             now = self._fabric.loop.now
-            arrived = [message for time, message in queue if time <= now]
+            arrived = [(message, now - time) for time, message in queue if time <= now]
             queue[:] = [item for item in queue if item[0] > now]
             return arrived
 
-        return SimpleNamespace(receive_datagrams=receive_datagrams, close=lambda: None)
+        return SimpleNamespace(
+            receive_datagrams=lambda: [message for message, _ in receive_aged_datagrams()],
+            receive_aged_datagrams=receive_aged_datagrams,
+            close=lambda: None,
+        )
 
     def send_datagram(self, addresses, message):
         fabric = self._fabric

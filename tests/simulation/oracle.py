@@ -4,10 +4,12 @@ import asyncio
 from collections import defaultdict
 from itertools import pairwise, product
 
-from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SLOTS, TRIMS, parse_log_key
+from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SLOTS, parse_log_key
 from runctl.etcd.store import Outcome
+from runctl.log.batches import Batch
 from runctl.log.reader import LogReader
 from runctl.log.writer import LogWriter
+from runctl.model.chunks import iterate_fragments
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import GapReason, intersect_gaps, list_gap_ranges, subtract_gaps
 from runctl.model.identifiers import NodeKind
@@ -26,10 +28,11 @@ from runctl.model.ticks import (
 )
 from runctl.protocol.queries import GetLogLayouts
 from runctl.protocol.storage import ReadLog
+from runctl.readout.succession import InheritedLease
 from runctl.runs.coverage import compute_coverage, iterate_logs
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 from runctl.sim.frontend.faults import list_dropped_ranges, list_exposed_ranges, list_unreadable_periods
-from tests.simulation.archive import SimulatedArchive, read_fragments
+from tests.simulation.archive_oracle import ArchiveOracle
 from tests.simulation.evidence import EvidenceRecorder
 from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
 
@@ -44,6 +47,19 @@ def _decode_extents(values):
     }
 
 
+async def read_fragments(reader, layouts, layout, position, end_tick):
+    """Return the epoch of each fragment, by its tick range."""
+    epochs = {}
+    while position < end_tick:
+        for chunk in await reader.read_chunks(layouts, layout, position, end_tick, 2**20):
+            assert chunk.start_tick == position, f"P4: {chunk} does not start at {position}"
+            position = chunk.end_tick
+            for fragment in iterate_fragments(chunk):
+                assert fragment.payload == build_payload(layout.slot, layout.stream, fragment.start_tick)
+                epochs[fragment.start_tick, fragment.end_tick] = chunk.epoch
+    return epochs
+
+
 class Oracle:
     """It patches classes, so each scenario runs in its own process."""
 
@@ -51,11 +67,16 @@ class Oracle:
         self._cluster = cluster
         # For each log, the ticks that some writer has counted as saved.
         self._saved_ranges = defaultdict(list)
+        # The same ticks by log, epoch and the nodes of the copyset.
         self._saved_ranges_by_epoch = defaultdict(dict)
+        # The ticks that a copyset had synced when a writer resumed. Its predecessor may have missed the replies.
+        self._inherited_ranges = defaultdict(list)
         self._writers_by_epoch = {}
         self._values = {}
         self._lost_nodes = set()
-        self.archive = SimulatedArchive(cluster)
+        self.archive = ArchiveOracle(cluster, self._run_check)
+        # By log, the epoch of each fragment that `check_stored_logs` has read, by its tick range.
+        self.fragments = {}
         # The checks of single transactions assume one history. Those of the stored data apply in any case.
         self.is_store_rolled_back = False
         # For each table and log, every key that was ever written.
@@ -65,12 +86,17 @@ class Oracle:
         self.frontend_outages = []
         self.peak_age_s = 0.0
         self.recorder = EvidenceRecorder(cluster)
-        record_sync, apply_transaction = LogWriter.record_sync, cluster.store.apply_transaction
+        record_sync, record_save = Batch.record_sync, LogWriter.record_save
+        apply_transaction = cluster.store.apply_transaction
 
-        def observe_sync(writer, batch, replica):
-            self._run_check(self._check_epoch_writer, writer.slot, batch.lease)
-            if extent := record_sync(writer, batch, replica):
-                self._run_check(self._check_save, (writer.slot, writer.stream), extent)
+        def observe_sync(batch, replica):
+            for part in batch.parts:
+                self._run_check(self._check_epoch_writer, part.writer.slot, part.lease)
+            return record_sync(batch, replica)
+
+        def observe_save(writer, *arguments):
+            extent = record_save(writer, *arguments)
+            self._run_check(self._check_save, (writer.slot, writer.stream), extent)
             return extent
 
         def observe_transaction(transaction):
@@ -78,9 +104,20 @@ class Oracle:
             result = apply_transaction(transaction)
             if result.outcome is Outcome.APPLIED and not self.is_store_rolled_back:
                 self._run_check(self._check_transaction, transaction, old_entries)
+                self._run_check(self.archive.check_transaction, transaction)
             return result
 
-        LogWriter.record_sync, cluster.store.apply_transaction = observe_sync, observe_transaction
+        def observe_grant(inherited):
+            is_repeated = decide_claim(inherited)
+            for stream, ranges in inherited._saved_ranges.items():
+                log = inherited._slot.spec.slot, stream
+                synced = self._select_synced_ranges(log, subtract_ranges(ranges, self._saved_ranges[log]))
+                self._inherited_ranges[log] = merge_ranges(self._inherited_ranges[log] + synced)
+            return is_repeated
+
+        Batch.record_sync, LogWriter.record_save = observe_sync, observe_save
+        cluster.store.apply_transaction = observe_transaction
+        decide_claim, InheritedLease.decide_claim = InheritedLease.decide_claim, observe_grant
 
     def _run_check(self, check, *arguments):
         try:
@@ -93,14 +130,10 @@ class Oracle:
         values = [table.decode(entries[key].value) for key in sorted(self._log_keys[table, log] & entries.keys())]
         return [extent for page in values for extent in page] if table is EXTENTS else values
 
-    def _get_trimmed_tick(self, log):
-        entry = self._cluster.store.entries.get(TRIMS.build_key(*log))
-        return TRIMS.decode(entry.value) if entry else MIN_TICK
-
     def _list_committed_data(self, log):
         """Include the trimmed ticks, and the `storage_lost` ones once `replica_count` disks are gone (F1)."""
         cluster = self._cluster
-        ranges = [(MIN_TICK, self._get_trimmed_tick(log)), *list_extent_ranges(self._list_values(EXTENTS, log))]
+        ranges = [(MIN_TICK, self.archive.get_trimmed_tick(log)), *list_extent_ranges(self._list_values(EXTENTS, log))]
         if len(self._lost_nodes.union(cluster.damaged_nodes)) >= cluster.spec.replica_count:
             ranges += list_gap_ranges(
                 gap for gap in self._list_values(LOSSES, log) if gap.reason is GapReason.STORAGE_LOST
@@ -114,11 +147,24 @@ class Oracle:
         cluster = self._cluster
         racks = {cluster.nodes[replica.node].server.rack for replica in extent.replicas}
         assert len(racks) >= cluster.spec.replica_count, f"F7: {extent} of {log} is in too few racks"
-        start_tick = max(extent.start_tick, self._get_trimmed_tick(log))
+        start_tick = max(extent.start_tick, self.archive.get_trimmed_tick(log))
         for replica in extent.replicas if start_tick < extent.end_tick else ():
             for tick in (start_tick, extent.end_tick - GRID_TICKS):
                 is_synced = cluster.disks[replica.node].has_synced(build_payload(*log, tick))
                 assert is_synced or replica.node in cluster.damaged_nodes, f"F1: {replica.node} lacks {tick} of {log}"
+
+    def _select_synced_ranges(self, log, ranges):
+        """Return the fragments in `ranges` that the disks of `replica_count` racks have synced."""
+        cluster = self._cluster
+
+        def count_racks(tick):
+            names = (name for name, disk in cluster.disks.items() if disk.has_synced(build_payload(*log, tick)))
+            return len({cluster.nodes[name].server.rack for name in names})
+
+        # The resumed writer can read only the ticks that the ring holds.
+        ranges = clip_ranges(ranges, cluster.get_oldest_tick(), cluster.get_present_tick())
+        ticks = (tick for start_tick, end_tick in ranges for tick in range(start_tick, end_tick, GRID_TICKS))
+        return [(tick, tick + GRID_TICKS) for tick in ticks if count_racks(tick) >= cluster.spec.replica_count]
 
     def _check_epoch_writer(self, slot, lease):
         writer = self._writers_by_epoch.setdefault((slot, lease.epoch), lease.writer)
@@ -137,9 +183,11 @@ class Oracle:
         if log[1].code == 0 and self._compute_age(new_ranges) > self.peak_age_s:
             # A writer that missed a pause or a stop saves ticks that nothing requests.
             requested = new_ranges if self.is_store_rolled_back else self._list_run_ranges(*log)
-            self.peak_age_s = max(self.peak_age_s, self._compute_age(intersect_ranges(new_ranges, requested)))
-        ranges = self._saved_ranges_by_epoch[log]
-        ranges[extent.epoch] = merge_ranges([*ranges.get(extent.epoch, ()), (extent.start_tick, extent.end_tick)])
+            unsaved = subtract_ranges(intersect_ranges(new_ranges, requested), self._inherited_ranges[log])
+            self.peak_age_s = max(self.peak_age_s, self._compute_age(unsaved))
+        ranges = self._saved_ranges_by_epoch[log].setdefault(extent.epoch, {})
+        nodes = frozenset(replica.node for replica in extent.replicas)
+        ranges[nodes] = merge_ranges([*ranges.get(nodes, ()), (extent.start_tick, extent.end_tick)])
         if not self.is_store_rolled_back:
             self._check_no_saved_gap(log, new_ranges)
             self._check_dropped_epoch(log, extent.epoch)
@@ -155,8 +203,11 @@ class Oracle:
         """A late acknowledgement is the only way for an epoch to save after it has left the record."""
         # A lease without a writer stands for all earlier epochs.
         if all(lease.writer and epoch not in lease.epochs for lease in self._values[SLOTS.build_key(log[0])].leases):
-            missing = subtract_ranges(self._saved_ranges_by_epoch[log][epoch], self._list_committed_data(log))
-            assert not missing, f"P2: epoch={epoch} is not listed, but has saved the uncommitted {missing} of {log}"
+            committed = self._list_committed_data(log)
+            # No fence can find the ticks of a copyset that is declared lost. They must still become `storage_lost`.
+            for nodes, ranges in self._saved_ranges_by_epoch[log][epoch].items():
+                missing = [] if nodes <= self._lost_nodes else subtract_ranges(ranges, committed)
+                assert not missing, f"P2: epoch={epoch} is not listed, but has saved the uncommitted {missing} of {log}"
 
     def _check_no_saved_gap(self, log, saved_ranges):
         record = self._values[SLOTS.build_key(log[0])]
@@ -211,16 +262,18 @@ class Oracle:
         assert not unexplained, f"P1: the ticks {unexplained} of slot={slot} are frontend_down, but it was not down"
 
     async def record_frontend_outages(self):
-        """The front-end also counts as down while most readout servers are cut off from it, but not from each other."""
+        """The front-end also counts as down while all readout servers are cut off from it, but not from each other."""
         cluster, cut_counts = self._cluster, self._cluster.fabric.cut_counts
         hosts = [cluster.nodes[name].address.host for name in cluster.list_names(NodeKind.READOUT)]
 
         def is_cut(host, other_host):
             return cut_counts.get((host, other_host)) or cut_counts.get((other_host, host))
 
+        def reaches_all_hosts(host):
+            return not any(is_cut(host, other_host) for other_host in hosts if other_host != host)
+
         while True:
-            cut_hosts = [host for host in hosts if is_cut(host, FRONTEND.host)]
-            if any(2 * sum(not is_cut(host, other) for other in cut_hosts) > len(hosts) for host in cut_hosts):
+            if all(is_cut(host, FRONTEND.host) for host in hosts) and any(map(reaches_all_hosts, hosts)):
                 self.frontend_outages.append((cluster.get_present_tick(), cluster.get_present_tick()))
             await asyncio.sleep(0.1)
 
@@ -295,6 +348,7 @@ class Oracle:
         layouts = await operator.controller.call(GetLogLayouts())
         assert len(layouts.layouts) == sum(len(slot.streams) for slot in cluster.spec.slots)
         await asyncio.gather(*(self._check_all_replicas(operator, layout) for layout in layouts.layouts))
+        self.fragments = self.archive.read_trimmed_fragments()
         reads = [self._check_stored_log(operator, layouts, layout) for layout in layouts.layouts]
         for layout, stored in zip(layouts.layouts, await asyncio.gather(*reads), strict=True):
             self.recorder.stored_ranges[layout.slot, layout.stream] = stored
@@ -311,9 +365,8 @@ class Oracle:
     async def _check_stored_log(self, operator, layouts, layout):
         """Return the ranges of the fragments that a reader gets."""
         log = layout.slot, layout.stream
-        fragments = dict(self.archive.fragments[log])
-        assert layout.trimmed_tick <= self.archive.end_ticks[log], f"F8: {log} is trimmed beyond its archive"
-        for tick_range in subtract_ranges([(self.archive.end_ticks[log], layout.saved_tick)], layout.pending):
+        fragments = self.fragments[log]
+        for tick_range in subtract_ranges([(layout.trimmed_tick, layout.saved_tick)], layout.pending):
             fragments |= await read_fragments(LogReader(operator.peers), layouts, layout, *tick_range)
         stored, epochs = list(fragments), list(fragments.values())
         assert epochs == sorted(epochs), f"P2: the epochs of {log} decrease"
@@ -328,7 +381,7 @@ class Oracle:
         cluster, log = self._cluster, (layout.slot, layout.stream)
         for extent in layout.extents:
             for node in [replica.node for replica in extent.replicas if replica.node not in cluster.damaged_nodes]:
-                position = max(extent.start_tick, self.archive.end_ticks[log])
+                position = max(extent.start_tick, layout.trimmed_tick)
                 while position < extent.end_tick:
                     request = ReadLog(*log, position, extent.end_tick)
                     chunks = (await operator.peers.call(cluster.nodes[node].address, request, 5.0)).chunks
@@ -359,7 +412,7 @@ class Oracle:
 
         def is_complete(key, extent, replica):
             held = cluster.daemons[replica.node].service.log.index.describe_log(parse_log_key(EXTENTS, key)).held
-            archived = MIN_TICK, self.archive.end_ticks[parse_log_key(EXTENTS, key)]
+            archived = MIN_TICK, self.archive.get_trimmed_tick(parse_log_key(EXTENTS, key))
             return not subtract_ranges([(extent.start_tick, extent.end_tick)], [archived, *list_extent_ranges(held)])
 
         return [

@@ -1,7 +1,7 @@
 """One seeded scenario: boot, inject faults while operators send commands, repair everything, and check.
 
 Run many seeds with `python -m tests.simulation.scenario FIRST_SEED COUNT [MIXTURE]`, where MIXTURE is a key of
-`faults.MIXTURES`. A count of 1 prints the daemons' logs.
+`faults.MIXTURES`, or of ARCHIVE_MIXTURES to give every seed archivers. A count of 1 prints the daemons' logs.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import gc
 import logging
 import multiprocessing
 import os
+import shutil
 import sys
 import traceback
 from collections import Counter
@@ -17,21 +18,19 @@ from random import Random
 from typing import NamedTuple
 from unittest.mock import AsyncMock, patch
 
-from msgspec.structs import replace
-
-from runctl.model.spec import ArchiveSpec
 from runctl.protocol.leases import CaptureState
 from runctl.protocol.queries import GetSlots
 from runctl.runs.tables import CONTROL
 from runctl.sim.properties.headroom import list_lossless_saves
 from runctl.transport.errors import TransportError
 from tests.simulation.alert_path import start_service
-from tests.simulation.archive import SimulatedArchive
+from tests.simulation.archive_disk import get_scenario_directory
+from tests.simulation.archive_faults import ArchiveFaults
 from tests.simulation.clients import RecordingClients
 from tests.simulation.commands import Operator
 from tests.simulation.faults import ALL_FAULTS, MIXTURES, TOLERATED_FAULTS, WINDOW_OPENING_FAULTS
 from tests.simulation.oracle import Oracle
-from tests.simulation.virtual_cluster import VirtualCluster, build_spec, replicate_cell, scale_spec
+from tests.simulation.virtual_cluster import VirtualCluster, add_archivers, build_spec, replicate_cell, scale_spec
 from tests.simulation.virtual_loop import CURRENT_PROCESS, VirtualLoop
 from tests.support.headroom import assert_ring_headroom
 
@@ -45,6 +44,8 @@ MAX_TOLERATED_AGE_S = 5.0
 # A fragment's length, the wait for the owner's next flush, the standby delay, and a retry on the spare storage node.
 MAX_FAILOVER_AGE_S = 0.4
 LARGE_SLOT_COUNT = 300
+# The `file_duration_s` of each mixture. With long files, a dump has several files of growing duration.
+ARCHIVE_MIXTURES = {"archive": 1.0, "archive-long-files": 6.0}
 # Consecutive seeds cycle through these. The length is coprime with the periods of the other choices.
 CELL_COUNTS = (1, 2, 1, 2, 1, 3, 1)
 
@@ -130,19 +131,20 @@ async def play_scenario(cluster, oracle, faults, is_tolerated):
         inject_single_faults(cluster, operator, faults) if is_tolerated else inject_overlapping_faults(cluster, faults)
     )
     commands = [operator.send_commands(cluster.loop.time() + 5) for _ in range(2)]
-    archiving = asyncio.create_task(oracle.archive.archive_logs(operator))
+    archive_faults = ArchiveFaults(cluster, oracle.archive, operator)
+    commands.append(archive_faults.inject_faults(includes_controller=not is_tolerated, max_duration_s=2.0))
     await asyncio.gather(injection, clients.send_commands(injection), *commands)
-    if not archiving.cancel():
-        archiving.result()
     # Delayed requests take up to this long to arrive.
     await asyncio.sleep(1.0)
     await wait_until_capturing(cluster, operator)
     await asyncio.wait_for(clients.finish_commands(), SETTLE_TIMEOUT_S)
     await settle_runs(cluster, operator)
     # Owners may have saved past the last window. The controller learns that from their next periodic report.
-    await asyncio.sleep(0.5)
-    lost_ticks = await oracle.check_stored_logs(operator)
-    await wait_until_repaired(cluster, oracle)
+    with archive_faults.stop_archivers():
+        await asyncio.sleep(0.5)
+        lost_ticks = await oracle.check_stored_logs(operator)
+        await wait_until_repaired(cluster, oracle)
+    await archive_faults.finish_archiving(oracle.fragments)
     oracle.counts["scenarios_with_recorded_loss"] += lost_ticks > 0
     if is_tolerated:
         assert lost_ticks == 0, f"P1: {lost_ticks} ticks were lost to single faults"
@@ -198,18 +200,21 @@ def run_seed(seed, faults=None, is_tolerated=None, mutate=None, headroom_exempti
     with receiver:
         result = receiver.recv()
     os.waitpid(pid, 0)
+    shutil.rmtree(get_scenario_directory(pid), ignore_errors=True)
     return result
 
 
-def run_random_seed(seed, **options):
+def run_random_seed(seed, file_duration_s=None, **options):
     """A third of the seeds archive and trim their logs, 3 in 7 have several cells, and 4 in 1,000 have 300 slots."""
 
     def edit_spec(spec):
-        spec = replace(spec, archive=ArchiveSpec(file_duration_s=1.0)) if seed % 3 == 0 else spec
         cell_count = 1 if seed % 1000 in (996, 997) else CELL_COUNTS[seed % len(CELL_COUNTS)]
         if seed % 1000 >= 996:
             spec = scale_spec(spec, LARGE_SLOT_COUNT // cell_count, LARGE_SLOT_COUNT // cell_count * 2 // 3)
-        return replicate_cell(spec, cell_count)
+        spec = replicate_cell(spec, cell_count)
+        if file_duration_s:
+            return add_archivers(spec, file_duration_s)
+        return add_archivers(spec) if seed % 3 == 0 else spec
 
     return run_seed(seed, edit_spec=edit_spec, **options)
 
@@ -232,7 +237,6 @@ def run_script(
         ).start()
         for client_class in (Operator, RecordingClients):
             patch.object(client_class, "send_commands", AsyncMock()).start()
-        patch.object(SimulatedArchive, "archive_logs", AsyncMock()).start()
 
     result = run_seed(seed, None, is_tolerated, install_script, headroom_exemption, **options)
     assert not result.failure, result.failure
@@ -249,7 +253,9 @@ def main(first_seed, count, mixture=None):
     logging.basicConfig(level=logging.INFO if count == 1 else logging.CRITICAL, format="%(origin)s %(message)s")
     logging.root.handlers[0].addFilter(add_virtual_origin)
     totals = Counter()
-    run = partial(run_random_seed, faults=MIXTURES[mixture], is_tolerated=False) if mixture else run_random_seed
+    run = partial(run_random_seed, file_duration_s=ARCHIVE_MIXTURES.get(mixture))
+    if mixture not in (None, *ARCHIVE_MIXTURES):
+        run = partial(run, faults=MIXTURES[mixture], is_tolerated=False)
     with multiprocessing.get_context("fork").Pool(min(count, len(os.sched_getaffinity(0)))) as pool:
         for result in pool.imap_unordered(run, range(first_seed, first_seed + count)):
             totals.update(result.counts, seeds=1, failures=bool(result.failure))

@@ -91,7 +91,7 @@ def drop_packets(world, hosts, other_hosts, loss_rate):
 
 async def _record_dump(load, script, ledger_directory):
     world, saves, saved_ranges = LoadedWorld(load, ledger_directory), [], defaultdict(list)
-    send_alert, record_sync = Operator.send_alert, LogWriter.record_sync
+    send_alert, record_save = Operator.send_alert, LogWriter.record_save
     alert_time, script_task = 0.0, None
 
     async def start_script(operator):
@@ -99,19 +99,18 @@ async def _record_dump(load, script, ledger_directory):
         alert_time, script_task = world.loop.time(), world.loop.create_task(script(world))
         await send_alert(operator)
 
-    def observe_sync(writer, batch, replica):
-        if extent := record_sync(writer, batch, replica):
-            new_ranges = subtract_ranges([batch.tick_range], saved_ranges[writer.slot])
-            saved_ranges[writer.slot] = merge_ranges(saved_ranges[writer.slot] + new_ranges)
-            time_s, nodes = world.loop.time() - alert_time, tuple(replica.node for replica in extent.replicas)
-            age_s = min(time_s, to_seconds(world.get_present_tick() - new_ranges[0][0])) if new_ranges else 0.0
-            tick_counts = count_ticks([batch.tick_range]), count_ticks(new_ranges)
-            claim_s = world.loop.time() - batch.claim_time
-            saves.append(Save(time_s, writer.slot, batch.lease.writer.node, nodes, *tick_counts, age_s, claim_s))
-        return extent
+    def observe_save(writer, batch, part, copyset):
+        new_ranges = subtract_ranges([batch.tick_range], saved_ranges[writer.slot])
+        saved_ranges[writer.slot] = merge_ranges(saved_ranges[writer.slot] + new_ranges)
+        time_s, nodes = world.loop.time() - alert_time, tuple(replica.node for replica in copyset)
+        age_s = min(time_s, to_seconds(world.get_present_tick() - new_ranges[0][0])) if new_ranges else 0.0
+        tick_counts = count_ticks([batch.tick_range]), count_ticks(new_ranges)
+        claim_s = world.loop.time() - batch.claim_time
+        saves.append(Save(time_s, writer.slot, part.lease.writer.node, nodes, *tick_counts, age_s, claim_s))
+        return record_save(writer, batch, part, copyset)
 
     patch.object(Operator, "send_alert", start_script).start()
-    patch.object(LogWriter, "record_sync", observe_sync).start()
+    patch.object(LogWriter, "record_save", observe_save).start()
     return DumpRecord(await world.measure_dump(), saves, await script_task)
 
 

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from runctl.agent.alerts import HeldAlerts
 from runctl.api_server.alert_dispatch import AlertDispatcher
-from runctl.protocol.runs import AlertLookup
+from runctl.etcd.store import Snapshot
+from runctl.protocol.runs import AlertLookup, LookUpAlert
 from runctl.runs import dumps
-from runctl.runs.tables import DUMPS
+from runctl.runs.tables import CONTROL, DUMPS
 from tests.simulation import faults
 from tests.simulation.alert_path import get_api_servers
 from tests.simulation.scenario import run_script, wait_until
@@ -51,6 +52,25 @@ def test_source_that_was_muted_meanwhile_starts_no_dump():
         with cut_api_server_from_store(cluster) as dispatcher:
             await operator.commit_change(lambda change: dumps.unmute_source(change, "source"))
             assert not (await dispatcher.dispatch_alert(operator.build_alert(0))).unconfirmed_slots
+
+    run_script(play_script)
+
+
+def test_controller_reports_no_mute_from_a_store_that_is_older_than_its_mirror():
+    async def play_script(cluster, operator):
+        await operator.commit_change(lambda change: dumps.mute_source(change, "source", "false alerts"))
+        [muted_entry], revision = await cluster.store.get_keys([CONTROL.prefix])
+        await operator.commit_change(lambda change: dumps.unmute_source(change, "source"))
+        await asyncio.sleep(1)
+        alert, get_keys = operator.build_alert(0), cluster.store.get_keys
+
+        async def get_older_keys(keys, *arguments):
+            entries, _ = await get_keys(keys, *arguments)
+            return Snapshot([muted_entry if entry.key == CONTROL.prefix else entry for entry in entries], revision)
+
+        controller = get_api_servers(cluster)[0].dispatcher._context.controller
+        with patch.object(cluster.store, "get_keys", get_older_keys):
+            assert await controller.call(LookUpAlert(alert)) == AlertLookup(None, False)
 
     run_script(play_script)
 
@@ -106,11 +126,10 @@ def test_server_that_cannot_know_of_a_duplicate_or_mute_gets_a_dump_of_its_own(m
     run_script(play_script)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without etcd and a controller, a missed mute or alert ID is unknown"
-)
 @pytest.mark.parametrize("missed_change", ["alert", "mute"])
-def test_server_without_a_control_plane_ignores_a_duplicate_or_muted_alert(missed_change):
+def test_server_without_a_control_plane_captures_a_duplicate_or_muted_alert(missed_change):
+    """`run_script` checks that the dump is complete."""
+
     async def play_script(cluster, operator):
         first = operator.build_alert(0)
         with cut_api_server_from_store(cluster) as dispatcher:
@@ -119,11 +138,13 @@ def test_server_without_a_control_plane_ignores_a_duplicate_or_muted_alert(misse
                 await wait_until(lambda: not cluster.read_control().dumps)
             else:
                 await operator.commit_change(lambda change: dumps.mute_source(change, "source", "false alerts"))
-            expected_number = cluster.read_control().last_dump_number
+            expected_number = cluster.read_control().last_dump_number + 1
             with contextmanager(faults.pause_control_plane)(cluster):
                 alert = replace(operator.build_alert(0), id=first.id)
-                await asyncio.gather(dispatcher.dispatch_alert(alert), return_exceptions=True)
+                assert await dispatcher.dispatch_alert(alert) == (alert, None, [])
         await asyncio.sleep(5)
         assert cluster.read_control().last_dump_number == expected_number
+        dump = cluster.read_table(DUMPS)[DUMPS.build_key(expected_number)]
+        assert (dump.start_tick, dump.stop_tick) == (alert.start_tick, alert.stop_tick)
 
     run_script(play_script)

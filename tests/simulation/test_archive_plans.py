@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.cell.archive_planner import ArchivePlanner
+from runctl.archive_control.cell.planner import ArchivePlanner
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ArchiveSpec
 from runctl.protocol.archive import PlanArchive, StreamRanges
@@ -52,7 +52,7 @@ def test_reused_plans_equal_new_ones(file_bytes, monkeypatch):
 
     async def play_script(cluster, operator):
         term, files, plan_counts = cluster.get_active_term(0), [], Counter()
-        arguments = term.store, term.membership, term.slots, term._progress, term._clock, ImmediateQueue()
+        arguments = term.store, term.membership, term.slots, term._progress, term._clock, ImmediateQueue(), term.slots
         planner, reference = CountingPlanner(*arguments), ScanningPlanner(*arguments)
         reference._history = planner._history
 

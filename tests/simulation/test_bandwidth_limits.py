@@ -38,7 +38,7 @@ def check_server_loss(slot_counts, expected_counts, monkeypatch):
             assert (servers.count(None), max(Counter(filter(None, servers)).values())) == expected_counts
 
     # A measurement of rates needs a real disk and clock.
-    monkeypatch.setattr("runctl.controller.cell.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
+    monkeypatch.setattr("runctl.slot_control.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
     run_health_script(play_script, edit_spec=partial(limit_bandwidth, slot_counts=slot_counts))
 
 

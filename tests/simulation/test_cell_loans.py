@@ -124,7 +124,7 @@ def test_only_a_server_that_can_save_the_slot_is_lent(edit_spec, monkeypatch):
             assert list(read_loans(cluster)[0].shares) == ["readout-r12-0"]
 
     # A measurement of rates needs a real disk and clock.
-    monkeypatch.setattr("runctl.controller.cell.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
+    monkeypatch.setattr("runctl.slot_control.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
     run_lending_script(play_script, edit_spec=edit_spec)
 
 

@@ -5,15 +5,16 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.run.outages import OutageRecorder
-from runctl.controller.run.periodic_records import COMMIT_INTERVAL_S
-from runctl.controller.run.trends import SAMPLE_INTERVAL_S
-from runctl.etcd.keys import EVENTS
+from runctl.etcd.keys import EVENTS, LOSSES
 from runctl.etcd.shift_tables import ALARM_HISTORY, CONTROLLER_TICK
+from runctl.health.run.trends import SAMPLE_INTERVAL_S
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import FIRST_CELL, ServerSpec
 from runctl.model.ticks import to_seconds
+from runctl.protocol.queries import GetServers, ServerState
+from runctl.reconciliation.outages import OutageRecorder
+from runctl.reconciliation.periodic_records import COMMIT_INTERVAL_S
 from runctl.runs.live_time import LiveTimeTracker
 from runctl.runs.live_time_records import LIVE_TIME
 from tests.simulation.faults import cut_links, cut_power, get_host, list_hosts, lose_store_quorum, pause_control_plane
@@ -39,6 +40,24 @@ def test_isolated_control_plane_raises_one_alarm_and_none_for_a_rack():
         await asyncio.sleep(15)
         assert list(read_alarms(cluster)) == ["controller_isolated"]
         assert read_alarms(cluster)["controller_isolated"].cleared_time
+
+    run_health_script(play_script)
+
+
+def test_isolated_controller_does_not_call_the_data_of_working_writers_lost():
+    """The only writer that it hears is cut off from the others too, and has no capacity for all its slots."""
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        hosts = [get_host(cluster, name) for name in cluster.list_names(NodeKind.CONTROLLER)]
+        storage_hosts = [get_host(cluster, name) for name in cluster.list_names(NodeKind.STORAGE)]
+        for _ in cut_links(cluster, hosts, storage_hosts):
+            for _ in cut_links(cluster, [*hosts, "r0"], ["r1", "r2"]):
+                await asyncio.sleep(15)
+                assert read_alarms(cluster)["slots_no_capacity"].condition.cause.endswith("their data may be lost")
+        await asyncio.sleep(15)
+        assert not cluster.read_table(LOSSES)
 
     run_health_script(play_script)
 
@@ -81,6 +100,7 @@ def check_power_loss_of_most_servers(surviving_servers, check_alarms):
         for _ in cut_power(cluster, failed_names):
             await asyncio.sleep(3 * cluster.spec.ring_depth_s)
             check_alarms(read_alarms(cluster))
+        await wait_until(lambda: "data_lost/run/1" in read_alarms(cluster), 40)
 
     run_health_script(play_script, edit_spec=add_storage_servers)
 
@@ -95,14 +115,26 @@ def test_power_loss_of_most_servers_raises_an_alarm_that_data_may_be_lost(surviv
     check_power_loss_of_most_servers(surviving_servers, check_alarms)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="data_lost waits for storage, because a partition looks the same"
-)
-def test_power_loss_of_most_servers_raises_data_lost_before_they_return():
+def test_silent_majority_of_servers_is_no_known_loss_until_storage_answers():
+    """A partition looks the same and loses nothing."""
+
     def check_alarms(alarms):
-        assert "data_lost/run/1" in alarms
+        assert "controller_isolated" in alarms and "data_lost/run/1" not in alarms
 
     check_power_loss_of_most_servers(("r0",), check_alarms)
+
+
+def test_state_of_a_silent_majority_of_servers_is_unknown():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(4)
+        names = [*cluster.list_names(NodeKind.READOUT), *cluster.list_names(NodeKind.STORAGE)]
+        failed_servers = {cluster.nodes[name].server.name for name in names} - {"r0"}
+        for _ in cut_power(cluster, [name for name in names if cluster.nodes[name].server.name in failed_servers]):
+            await asyncio.sleep(3 * cluster.spec.ring_depth_s)
+            servers = (await operator.controller.call(GetServers())).servers
+            assert {server.state for server in servers if server.name in failed_servers} == {ServerState.UNKNOWN}
+
+    run_health_script(play_script, edit_spec=add_storage_servers)
 
 
 @pytest.mark.parametrize("fault", [pause_control_plane, lose_store_quorum])

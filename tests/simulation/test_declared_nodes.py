@@ -6,7 +6,6 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.cell.slots.logs import LogReconciler
 from runctl.etcd.keys import DIRECTIVES, LOSSES, SPEC
 from runctl.etcd.store import Transaction
 from runctl.model.extents import Extent
@@ -15,6 +14,7 @@ from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import floor_to_grid
+from runctl.slot_control.logs.reconciler import LogReconciler
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator, update_directives

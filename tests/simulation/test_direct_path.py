@@ -2,17 +2,21 @@
 
 import asyncio
 from contextlib import contextmanager
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from runctl.api.errors import OutcomeUnknownError
 from runctl.etcd.keys import EVENTS
+from runctl.log.writer import LogWriter
 from runctl.model.control import DeferredAction, RunSettings
 from runctl.model.identifiers import NodeKind
+from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
 from runctl.protocol.windows import DeliverWindows
 from runctl.runs import exclusions, transitions
+from runctl.runs.proposals import HeldProposals
 from tests.simulation import control_faults, faults
 from tests.simulation.alert_path import get_api_servers
 from tests.simulation.health_checks import run_health_script
@@ -31,6 +35,13 @@ def pause_controllers(cluster):
     return control_faults.limit_all_controllers(cluster, cpu_share=control_faults.CALLBACK_COST_S / OUTAGE_S)
 
 
+@pytest.fixture(params=["proposed", "only_committed"])
+def window_delivery(request, monkeypatch):
+    """A writer can miss the proposal, so the committed schedule must suffice."""
+    if request.param == "only_committed":
+        monkeypatch.setattr(HeldProposals, "add_proposals", lambda *_: [])
+
+
 def exclude_slot(change):
     exclusions.exclude_slots(change, frozenset([1]), True, "test")
 
@@ -47,6 +58,7 @@ def include_slot(change):
         (exclude_slot, include_slot),
     ],
 )
+@pytest.mark.usefixtures("window_delivery")
 def test_window_that_no_controller_sees_is_captured(close_window, open_window):
     async def play_script(cluster, _operator):
         api_server = get_api_servers(cluster)[0]
@@ -62,6 +74,7 @@ def test_window_that_no_controller_sees_is_captured(close_window, open_window):
     run_script(play_script, max_age_s=0.5)
 
 
+@pytest.mark.usefixtures("window_delivery")
 def test_queued_run_is_captured_although_its_controller_fails_as_it_commits():
     def queue_raw_run(change):
         transitions.start_run(change, PARTITION, RunSettings(duration_s=2.0), [])
@@ -175,3 +188,26 @@ def test_exclusion_that_commits_before_an_earlier_alert_is_recorded_loses_nothin
                 await asyncio.sleep(OUTAGE_S)
 
     run_script(play_script, max_age_s=0.5)
+
+
+def test_standby_that_is_cut_off_from_the_controllers_does_not_save_a_short_pause():
+    async def play_script(cluster, operator):
+        assert get_api_servers(cluster)
+        await asyncio.sleep(2)
+        standby = cluster.read_slot_record(1).find_writer(WriterRole.STANDBY)
+        controller_hosts = [faults.get_host(cluster, name) for name in cluster.list_active_controllers()]
+        with (
+            cut_links(cluster, [faults.get_host(cluster, standby.node)], controller_hosts),
+            patch.object(LogWriter, "record_save", autospec=True, side_effect=LogWriter.record_save) as record_save,
+        ):
+            await operator.commit_change(control_faults.pause_run)
+            await asyncio.sleep(0.4)
+            paused_tick = cluster.get_present_tick()
+            await asyncio.sleep(0.3)
+            await operator.commit_change(control_faults.resume_run)
+            await asyncio.sleep(3)
+        saved_ranges = [call.args[1].tick_range for call in record_save.call_args_list]
+        assert any(start_tick > paused_tick for start_tick, _ in saved_ranges)
+        assert not any(start_tick <= paused_tick < end_tick for start_tick, end_tick in saved_ranges)
+
+    run_script(play_script)

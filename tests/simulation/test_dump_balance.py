@@ -18,12 +18,12 @@ DISK_BYTES = 2**30
 async def play_dump_on_reserve(cluster, oracle, _faults, _is_tolerated, *, is_raw):
     # Simulated payloads fill no disk, so a disk that is made smaller consists of its dump reserve alone.
     SpaceAccount.dump_reserve_bytes = property(lambda space: space.capacity_bytes % DISK_BYTES)
-    operator, record_sync, copysets = Operator(cluster), LogWriter.record_sync, {}
+    operator, record_save, copysets = Operator(cluster), LogWriter.record_save, {}
 
-    def observe_sync(writer, batch, replica):
-        if (extent := record_sync(writer, batch, replica)) and writer.stream is Stream.RAW:
-            copysets[writer.slot] = extent.replicas
-        return extent
+    def observe_save(writer, batch, part, copyset):
+        if writer.stream is Stream.RAW:
+            copysets[writer.slot] = copyset
+        return record_save(writer, batch, part, copyset)
 
     async def count_raw_writers(delay_s):
         await asyncio.sleep(delay_s)
@@ -31,7 +31,7 @@ async def play_dump_on_reserve(cluster, oracle, _faults, _is_tolerated, *, is_ra
         copysets.clear()
         return counts
 
-    LogWriter.record_sync = observe_sync
+    LogWriter.record_save = observe_save
     await cluster.boot()
     await scenario.wait_until_capturing(cluster, operator)
     await operator.rebalance_slots()

@@ -9,10 +9,10 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.cell.slots.assignments import AssignmentPublisher
 from runctl.log.reader import LogReader
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import GetLogLayouts
+from runctl.slot_control.placement.assignments import AssignmentPublisher
 from tests.simulation.scenario import run_script
 from tests.simulation.test_fencing_rules import cut_nodes, cut_power
 from tests.simulation.virtual_cluster import scale_spec, use_two_replicas

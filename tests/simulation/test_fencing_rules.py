@@ -4,7 +4,7 @@ These outages outlast the ring, so they may cost data that was never saved.
 """
 
 import asyncio
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -16,6 +16,7 @@ from runctl.model.schedule import Window
 from runctl.model.ticks import MAX_TICK, MIN_TICK, floor_to_grid, to_ticks
 from runctl.protocol.storage import Fence, FenceEntry, ReadLog
 from runctl.protocol.windows import SetWindows
+from runctl.slot_control.logs.fences import FenceSender
 from tests.simulation import faults, scenario
 from tests.simulation.faults import restart_nodes
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload
@@ -74,6 +75,61 @@ async def deliver_old_fence_before_retired_owner_returns(cluster, operator):
                 await operator.peers.call(cluster.nodes[name].address, fence, 1.0)
         await asyncio.sleep(4)
     assert any(cluster.daemons[name].service.stale_write_count for name in cluster.disks)
+
+
+async def restart_copyset_of_retired_owner(cluster, reaches_fenced_nodes):
+    """The owner then reaches only the restarted nodes, and no controller repeats the fence."""
+    lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+    owner, *copyset = faults.list_slot_nodes(cluster)
+    fenced_nodes = [name for name in cluster.disks if name not in copyset]
+    with cut_nodes(cluster, [owner], [name for name in cluster.nodes if name not in copyset]):
+        with cut_nodes(cluster, [owner], copyset):
+            await wait_until(lambda: not is_listed(cluster, lease))
+        with cut_nodes(cluster, copyset, cluster.list_names(NodeKind.CONTROLLER)):
+            with cut_nodes(cluster, copyset, [] if reaches_fenced_nodes else fenced_nodes):
+                restart_nodes(cluster, copyset)
+                await asyncio.sleep(5)
+            await asyncio.sleep(2)
+
+
+async def restart_copyset_before_retired_owner_returns(cluster, operator):
+    await restart_copyset_of_retired_owner(cluster, reaches_fenced_nodes=False)
+
+
+async def rejoin_copyset_before_retired_owner_returns(cluster, operator):
+    await restart_copyset_of_retired_owner(cluster, reaches_fenced_nodes=True)
+
+
+async def rejoin_between_the_answers_to_a_fence(cluster, operator):
+    """One node answers, restarts and rejoins before the fence reaches the others. Its copyset then gets no more."""
+    owner, *copyset = faults.list_slot_nodes(cluster)
+    first_node = copyset[0]
+    lease, fence_node = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), FenceSender._fence_node
+    has_rejoined, has_ended = asyncio.Event(), asyncio.Event()
+
+    async def fence_in_order(sender, node, fences):
+        if node != first_node or get_fences() is not first_table:
+            await (has_ended if node in copyset else has_rejoined).wait()
+        await fence_node(sender, node, fences)
+
+    def get_fences():
+        return cluster.daemons[first_node].service.fences
+
+    first_table = get_fences()
+    other_names = [name for name in cluster.nodes if name not in copyset]
+    with patch.object(FenceSender, "_fence_node", fence_in_order), ExitStack() as cuts:
+        cuts.enter_context(cut_nodes(cluster, [owner], other_names))
+        with cut_nodes(cluster, [owner], copyset):
+            await wait_until(lambda: get_fences().is_retired(1, lease.epoch))
+            await asyncio.sleep(0.02)
+            restart_nodes(cluster, [first_node])
+            await asyncio.sleep(3)
+            # The copyset would otherwise learn the fence from its peers.
+            cuts.enter_context(cut_nodes(cluster, copyset, [name for name in cluster.disks if name not in copyset]))
+            has_rejoined.set()
+            await asyncio.sleep(1)
+        await asyncio.sleep(4)
+        has_ended.set()
 
 
 async def fence_owner_during_its_syncs(cluster, operator):
@@ -169,6 +225,9 @@ async def save_window_that_etcd_never_records(cluster, operator):
         deliver_appends_after_their_loss_is_committed,
         grant_new_epoch_to_writer_that_holds_lost_ticks,
         deliver_old_fence_before_retired_owner_returns,
+        restart_copyset_before_retired_owner_returns,
+        rejoin_copyset_before_retired_owner_returns,
+        rejoin_between_the_answers_to_a_fence,
         fence_owner_during_its_syncs,
         recover_ticks_from_one_replica,
         recover_ticks_while_all_replicas_are_down,

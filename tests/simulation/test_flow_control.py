@@ -6,7 +6,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from runctl.log.replication import Replicator
+from runctl.log.batches import queue_parts
+from runctl.log.decisions import DecisionRecord
+from runctl.log.replication import BatchRouter
+from runctl.log.storage_client import StorageClient
 from runctl.log.writer import LogWriter
 from runctl.model.chunks import Chunk
 from runctl.model.extents import StorageReplica
@@ -23,7 +26,7 @@ class SharedLink:
 
     def __init__(self, bytes_per_s, latency_s):
         self.bytes_per_s, self.latency_s = bytes_per_s, latency_s
-        self.idle_time, self.is_closed, self.send_delay_s = 0.0, False, 0
+        self.idle_time, self.is_closed, self.send_delay_s, self.unsent_bytes = 0.0, False, 0, 0
 
     async def connect(self, address, router):
         connection = copy.copy(self)
@@ -45,23 +48,54 @@ class SharedLink:
         return future
 
 
+class RouterDriver:
+    """A router for the `writers`, on the storage nodes a, b and c."""
+
+    def __init__(self, network, writers):
+        self._loop, self._outbox, self._timer = asyncio.get_running_loop(), [], None
+        self.router, self.copysets = BatchRouter(self._outbox, DecisionRecord()), set()
+        self._client = StorageClient(network, self._handle_event)
+        self.set_writers(writers)
+
+    def set_writers(self, writers):
+        self.router.set_writers(writers, {name: Address(name, 7405) for name in "abc"}, {}, self._loop.time())
+        self.run_due_work()
+
+    def queue_chunk(self, writer, tick):
+        queue_parts(writer.build_parts([Chunk(tick, tick + 1, 1, None, 1, 0, PAYLOAD)], Priority.DUMP), 0.0)
+        self.router.request_flush()
+
+    def run_due_work(self):
+        self.router.run_due_work(self._loop.time())
+        while self._outbox:
+            self._client.perform_action(self._outbox.pop(0))
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_at(self.router.deadline, self.run_due_work)
+
+    def _handle_event(self, event):
+        outcome = self.router.handle_event(event, self._loop.time())
+        assert not outcome.stale_parts
+        self.copysets.update(tuple(sorted(batch.synced_replicas.values())) for batch in outcome.saved_batches)
+        self.run_due_work()
+
+
 async def measure_drain_rate(link, slot_count, chunk_count):
-    lease, copysets = Lease(1, WriterRole.OWNER, None, tuple(StorageReplica(name, 1, name) for name in "abc"), 2), set()
-    replicator = Replicator(link, lambda _, extent: copysets.add(extent.replicas), pytest.fail, lambda: None)
+    lease = Lease(1, WriterRole.OWNER, None, tuple(StorageReplica(name, 1, name) for name in "abc"), 2)
     writers = [LogWriter(slot, Stream.RAW, lease) for slot in range(slot_count)]
-    replicator.set_writers(writers, {name: Address(name, 7405) for name in "abc"})
+    driver = RouterDriver(link, writers)
     await asyncio.sleep(1)
     for writer in writers:
         for tick in range(chunk_count):
-            writer.queue_chunks([Chunk(tick, tick + 1, 1, None, 1, 0, PAYLOAD)], Priority.DUMP)
+            driver.queue_chunk(writer, tick)
     loop = asyncio.get_running_loop()
     start_time = loop.time()
-    replicator.schedule_flush()
-    while any(writer.queue for writer in replicator.writers):
+    driver.run_due_work()
+    while any(writer.queue for writer in writers):
         await asyncio.sleep(0.01)
-        assert copysets <= {lease.nodeset[:2]}, "the writer's own backlog made it suspect a healthy node"
+        assert driver.copysets <= {lease.nodeset[:2]}, "the writer's own backlog made it suspect a healthy node"
         assert loop.time() - start_time < 60
-    replicator.set_writers([], {})
+    driver.set_writers([])
     await asyncio.sleep(0)
     return slot_count * chunk_count * len(PAYLOAD) / (loop.time() - start_time)
 
@@ -103,18 +137,18 @@ def test_large_append_goes_to_the_spare_node_unless_its_node_is_busy(is_busy, ex
     async def save_batch():
         lease = Lease(1, WriterRole.OWNER, None, tuple(StorageReplica(name, 1, name) for name in nodes), 2)
         writer = LogWriter(0, Stream.RAW, lease)
-        replicator = Replicator(SimpleNamespace(connect=connect), lambda *_: None, pytest.fail, lambda: None)
-        replicator.set_writers([writer], {name: Address(name, 7405) for name in nodes})
+        driver = RouterDriver(SimpleNamespace(connect=connect), [writer])
         await asyncio.sleep(1)
-        writer.queue_chunks([Chunk(0, 1, 1, None, 1, 0, PAYLOAD)], Priority.DUMP)
-        replicator.schedule_flush()
+        driver.queue_chunk(writer, 0)
+        driver.run_due_work()
         for _ in range(10):
             await asyncio.sleep(0.25)
-            replicator.refresh_nodes()
-        assert replicator.nodes["b"].is_stalled is not is_busy
+            driver.router.refresh_nodes(asyncio.get_running_loop().time())
+            driver.run_due_work()
+        assert driver.router.monitor.nodes["b"].is_stalled is not is_busy
         await asyncio.sleep(1)
         assert not writer.queue
-        replicator.set_writers([], {})
+        driver.set_writers([])
         await asyncio.sleep(0)
 
     VirtualLoop().run_until_complete(save_batch())

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from runctl.api.schemas.base import TRY_NEXT_HEADER
 from runctl.api_server.follower_reads import FollowerReads
-from runctl.archive.ring_reader import RingReader
 from runctl.archive.source import DataSource, SavedLog
-from runctl.archive.writer_directory import WriterDirectory
+from runctl.followers.ring_reader import RingReader
+from runctl.followers.writer_directory import WriterDirectory
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import LogRange, build_gap_block
 from runctl.model.gaps import Gap, GapReason

@@ -14,8 +14,7 @@ from runctl.api.schemas.replicas import FollowRequest
 from runctl.api_server.context import ApiContext
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.routes.following import read_unread_ranges
-from runctl.archive import ring_reader
-from runctl.controller.cell.slots.fences import FenceSender
+from runctl.followers import ring_reader
 from runctl.model.blocks import iterate_records
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
@@ -23,6 +22,7 @@ from runctl.model.spec import PlacementSpec
 from runctl.model.ticks import MAX_TICK, floor_to_grid, subtract_ranges, to_seconds
 from runctl.protocol.following import RelayRingReads
 from runctl.protocol.queries import GetLogLayouts
+from runctl.slot_control.logs.fences import FenceSender
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults, scenario
 from tests.simulation.bandwidth import BYTE_SCALE, RateLimiter
@@ -77,7 +77,7 @@ class Follower:
         await asyncio.gather(services, return_exceptions=True)
 
     async def _read_batch(self):
-        request = FollowRequest(live=self._live, unread=self.unread, wait_s=1)
+        request = FollowRequest(live=self._live, unread=self.unread, epochs=dict.fromkeys(self.unread, 0), wait_s=1)
         response = await read_unread_ranges(self.context, None, request)
         for block in response.blocks:
             ticks = [(block.start_tick, block.end_tick)]

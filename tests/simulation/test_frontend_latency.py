@@ -26,6 +26,7 @@ async def slow_down_both_writers(world):
     return world.read_slot_record(record.slot).find_writer(WriterRole.AUXILIARY)
 
 
+@pytest.mark.usefixtures("has_dormant_leases")
 def test_slot_with_two_slow_writers_gets_an_auxiliary_writer_despite_latency():
     record = record_dump(ROOMY, slow_down_both_writers)
     assert record.script_result and record.metrics.lost_s == {}

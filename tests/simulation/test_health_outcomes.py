@@ -7,12 +7,12 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.publisher import DesiredStatePublisher
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import FIRST_CELL
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.protocol.queries import GetHealth, GetSlots
+from runctl.reconciliation.publisher import DesiredStatePublisher
 from tests.simulation.faults import lose_all_power, pause_control_plane
 from tests.simulation.health_checks import (
     list_health_changes,

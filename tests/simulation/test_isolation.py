@@ -2,13 +2,16 @@
 
 import asyncio
 
-from runctl.controller.cell.slots.eviction import CRASH_WINDOW_S
+from msgspec.structs import replace
+
 from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots
+from runctl.slot_control.placement.eviction import CRASH_WINDOW_S
 from tests.simulation.faults import cut_power, restart_nodes
 from tests.simulation.health_checks import read_alarms
 from tests.simulation.scenario import run_script, wait_until_capturing
+from tests.simulation.test_cell_growth import apply_spec
 from tests.simulation.virtual_cluster import scale_spec
 
 
@@ -70,6 +73,36 @@ def test_power_cycles_of_its_owners_isolate_no_slot():
                 await asyncio.sleep(1.5)
             await asyncio.sleep(6)
             assert cluster.read_slot_record(0).find_writer(WriterRole.STANDBY)
+        assert "slots_isolated" not in read_alarms(cluster)
+
+    run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))
+
+
+def test_ordered_stops_of_its_owners_isolate_no_slot():
+    async def play_script(cluster, _operator):
+        for _ in range(4):
+            name = cluster.read_slot_record(0).owner.node
+            cluster.daemons[name].announce_stop()
+            restart_nodes(cluster, [name])
+            await asyncio.sleep(6)
+            assert cluster.read_slot_record(0).find_writer(WriterRole.STANDBY)
+        assert "slots_isolated" not in read_alarms(cluster)
+
+    run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))
+
+
+def test_removals_of_its_owners_from_the_configuration_isolate_no_slot():
+    async def play_script(cluster, operator):
+        for _ in range(4):
+            name = cluster.read_slot_record(0).owner.node
+            servers = tuple(server for server in cluster.spec.servers if server != cluster.nodes[name].server)
+            await apply_spec(cluster, operator, replace(cluster.spec, servers=servers))
+            await asyncio.sleep(3)
+            assert cluster.read_slot_record(0).owner.node != name
+            assert cluster.read_slot_record(0).find_writer(WriterRole.STANDBY)
+            await apply_spec(cluster, operator, cluster.spec)
+            restart_nodes(cluster, [name])
+            await asyncio.sleep(3)
         assert "slots_isolated" not in read_alarms(cluster)
 
     run_script(play_script, edit_spec=lambda spec: scale_spec(spec, 6, 6))

@@ -15,10 +15,10 @@ async def delay_packets_between_servers(cluster, _operator):
     hosts = [server.host for server in cluster.spec.servers]
     cluster.fabric.extra_delays_s.update(dict.fromkeys(product(hosts, hosts), 0.15))
     await asyncio.sleep(10)
-    with patch.object(LogWriter, "queue_chunks", autospec=True, side_effect=LogWriter.queue_chunks) as queue_chunks:
+    with patch.object(LogWriter, "build_parts", autospec=True, side_effect=LogWriter.build_parts) as build_parts:
         await asyncio.sleep(20)
     cluster.fabric.extra_delays_s.clear()
-    roles = [call.args[0].lease.role for call in queue_chunks.call_args_list]
+    roles = [call.args[0].lease.role for call in build_parts.call_args_list]
     assert roles.count(WriterRole.STANDBY) < 0.1 * roles.count(WriterRole.OWNER), (
         roles.count(WriterRole.STANDBY),
         len(roles),

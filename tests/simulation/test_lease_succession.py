@@ -9,14 +9,17 @@ import pytest
 
 from runctl.etcd.keys import LOSSES
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import SUCCESSOR_EPOCH_COUNT, WriterRole
+from runctl.model.leases import WriterRole
 from runctl.model.spec import FIRST_CELL
 from runctl.protocol.membership import NodeExit
 from runctl.protocol.queries import GetHealth, GetSlots, MoveSlots
+from runctl.protocol.rejoin import RestoreLeases
+from runctl.readout.daemon import Readout
+from runctl.storage.lease_keeper import LeaseKeeper
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, wait_until
 from tests.simulation.test_fencing_rules import is_listed
-from tests.simulation.virtual_cluster import use_two_cells, use_two_replicas
+from tests.simulation.virtual_cluster import scale_spec, use_two_cells, use_two_replicas
 
 # Long enough for a restarted writer to claim its epochs.
 RESUME_TIMEOUT_S = 2.5
@@ -28,12 +31,6 @@ def list_writers(cluster):
 
 def find_capture(cluster, name):
     return cluster.daemons[name].slots.captures.get(1)
-
-
-async def wait_for_schedule(cluster):
-    """A real `run start` returns only when the writers have confirmed its window."""
-    version = cluster.read_control().schedule_version
-    await wait_until(lambda: all(cluster.daemons[name]._schedule.version == version for name in list_writers(cluster)))
 
 
 async def restart_writers(cluster):
@@ -49,7 +46,6 @@ def cut_store(cluster):
 @pytest.mark.parametrize("outage", [faults.pause_control_plane, cut_store])
 def test_writers_that_restart_without_a_control_plane_lose_nothing(outage, edit_spec):
     async def play_script(cluster, _operator):
-        await wait_for_schedule(cluster)
         for _ in outage(cluster):
             faults.restart_nodes(cluster, list_writers(cluster))
             await asyncio.sleep(cluster.spec.ring_depth_s + 2)
@@ -68,11 +64,12 @@ def test_writers_resume_after_their_servers_reboot():
     run_script(play_script)
 
 
-def test_writers_without_a_cache_get_their_leases_from_a_controller_without_a_store():
+def test_writers_get_their_leases_from_a_controller_without_a_store(monkeypatch):
+    monkeypatch.setattr(Readout, "_restore_leases", lambda *_: None)
+
     async def play_script(cluster, _operator):
         await asyncio.sleep(1)
         for _ in cut_store(cluster):
-            cluster.cache_files.clear()
             faults.restart_nodes(cluster, list_writers(cluster))
             await asyncio.sleep(cluster.spec.ring_depth_s + 2)
 
@@ -81,7 +78,6 @@ def test_writers_without_a_cache_get_their_leases_from_a_controller_without_a_st
 
 def test_writers_that_return_one_after_the_other_without_a_store_know_each_other():
     async def play_script(cluster, _operator):
-        await wait_for_schedule(cluster)
         names = faults.list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
         membership = cluster.get_active_term(FIRST_CELL).membership
         for _ in cut_store(cluster):
@@ -93,21 +89,49 @@ def test_writers_that_return_one_after_the_other_without_a_store_know_each_other
                 cluster.start_node(name)
                 await asyncio.sleep(0.3)
             await asyncio.sleep(RESUME_TIMEOUT_S)
-            assert [len(find_capture(cluster, name).peers) for name in names] == [1, 1]
+            assert [len(find_capture(cluster, name).others.precedence) for name in names] == [2, 2]
 
     run_script(play_script)
 
 
-def test_each_restart_from_the_same_disk_image_takes_the_next_epoch_until_none_is_left():
+@pytest.mark.parametrize("has_spare_capacity", [True, False])
+def test_leases_that_are_resumed_without_a_store_do_not_change_the_spare_capacity(has_spare_capacity):
+    async def play_script(cluster, operator):
+        async def list_shortages():
+            conditions = (await operator.controller.call(GetHealth())).conditions
+            return [condition.cause for condition in conditions if "no capacity" in condition.cause]
+
+        await asyncio.sleep(1)
+        assert bool(await list_shortages()) != has_spare_capacity
+        for _ in cut_store(cluster):
+            await wait_until(lambda: not cluster.get_active_term(FIRST_CELL).store.is_reachable)
+            await restart_writers(cluster)
+            await asyncio.sleep(2)
+            assert bool(await list_shortages()) != has_spare_capacity
+
+    run_script(play_script, edit_spec=lambda spec: scale_spec(use_two_replicas(spec), 3, 1 + has_spare_capacity))
+
+
+def test_each_restart_takes_the_next_epoch():
     async def play_script(cluster, _operator):
         await asyncio.sleep(1)
         lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
-        images = {name: list(file.versions) for name, file in cluster.cache_files.items()}
-        epochs = []
         for _ in faults.pause_control_plane(cluster):
-            for _ in range(SUCCESSOR_EPOCH_COUNT + 1):
-                for name, versions in images.items():
-                    cluster.cache_files[name].versions = list(versions)
+            for epoch in lease.epochs[1:9]:
+                await restart_writers(cluster)
+                assert find_capture(cluster, lease.writer.node).lease.epoch == epoch
+
+    run_script(play_script)
+
+
+def test_restart_after_the_last_reserved_epoch_resumes_no_lease(monkeypatch):
+    monkeypatch.setattr("runctl.slot_control.placement.grants.SUCCESSOR_EPOCH_COUNT", 3)
+
+    async def play_script(cluster, _operator):
+        await asyncio.sleep(1)
+        lease, epochs = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), []
+        for _ in faults.pause_control_plane(cluster):
+            for _ in range(4):
                 await restart_writers(cluster)
                 capture = find_capture(cluster, lease.writer.node)
                 epochs.append(capture and capture.lease.epoch)
@@ -134,17 +158,21 @@ def test_minority_of_a_nodeset_grants_no_epoch():
     run_script(play_script, edit_spec=use_two_replicas)
 
 
-def test_writer_with_an_old_cache_does_not_resume_a_retired_lease():
+def test_writer_with_an_old_record_does_not_resume_a_retired_lease(monkeypatch):
+    # The storage nodes would send the present record, in which the process has another lease of the slot.
+    monkeypatch.setattr(LeaseKeeper, "_share_record", lambda *_: None)
+
     async def play_script(cluster, operator):
         await asyncio.sleep(1)
         lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
-        file = cluster.cache_files[lease.writer.node]
-        image = list(file.versions)
+        request = RestoreLeases(cluster.daemons[lease.writer.node]._backup.record)
         await operator.controller.call(MoveSlots([1], None, "operator"))
         await wait_until(lambda: not is_listed(cluster, lease))
         for _ in faults.pause_control_plane(cluster):
-            file.versions = image
             faults.restart_nodes(cluster, [lease.writer.node])
+            await asyncio.sleep(0.01)
+            await operator.peers.call(cluster.nodes[lease.writer.node].address, request, 1.0)
+            assert cluster.daemons[lease.writer.node]._succession.is_active
             await asyncio.sleep(RESUME_TIMEOUT_S)
             assert find_capture(cluster, lease.writer.node) is None
 

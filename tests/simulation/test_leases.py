@@ -49,13 +49,13 @@ def count_writer_pairs(cluster):
     return Counter((record.owner.node, record.find_writer(WriterRole.STANDBY).node) for record in records)
 
 
-def test_slot_whose_writers_lose_power_together_before_an_old_alert_resumes_within_1_s():
+def test_slot_whose_writers_lose_power_together_before_an_old_alert_resumes_within_1_s(has_dormant_leases):
     async def play_script(cluster, operator):
         await asyncio.sleep(8 + cluster.random.random())
         with cut_power(cluster, list_writers(cluster)):
             await operator.deliver_alert(operator.build_alert(3))
             await asyncio.sleep(6)
-            assert list_roles(cluster) == [WriterRole.OWNER, WriterRole.STANDBY]
+            assert list_roles(cluster) == ["owner", "standby", *(["auxiliary"] if has_dormant_leases else [])]
         assert cluster.read_slot_record(1).move_count == 1
 
     run_script(play_script, max_age_s=1, edit_spec=use_six_racks)
@@ -74,6 +74,7 @@ def cut_inbound_traffic(cluster, names):
 
 
 @pytest.mark.parametrize("is_owner_cut_off", [False, True])
+@pytest.mark.usefixtures("has_dormant_leases")
 def test_busy_controller_first_serves_the_slots_with_one_writer_cut_off_and_the_other_down(is_owner_cut_off):
     async def play_script(cluster, operator):
         await asyncio.sleep(3)
@@ -89,6 +90,7 @@ def test_busy_controller_first_serves_the_slots_with_one_writer_cut_off_and_the_
     run_script(play_script, max_age_s=4, edit_spec=use_many_slots)
 
 
+@pytest.mark.usefixtures("no_dormant_leases")
 def test_auxiliary_writer_is_retired_after_an_outage_of_2_s_and_nothing_moves():
     async def play_script(cluster, operator):
         await asyncio.sleep(2)
@@ -102,6 +104,7 @@ def test_auxiliary_writer_is_retired_after_an_outage_of_2_s_and_nothing_moves():
     run_script(play_script, max_age_s=1, edit_spec=use_six_racks)
 
 
+@pytest.mark.usefixtures("has_dormant_leases")
 def test_slot_whose_writers_both_lose_their_frontend_moves_once_to_a_server_that_has_saved_it():
     async def play_script(cluster, operator):
         await asyncio.sleep(2)
@@ -220,3 +223,39 @@ def test_owner_that_sends_heartbeats_but_cannot_capture_is_replaced(peer):
             assert get_writer(cluster) != owner
 
     run_script(play_script, max_age_s=1.5, edit_spec=use_six_racks)
+
+
+def test_slot_stays_protected_while_its_working_standby_is_replaced():
+    async def play_script(cluster, operator):
+        await asyncio.sleep(3)
+        standby = get_writer(cluster, WriterRole.STANDBY)
+        faults.update_directives(cluster, draining_servers=(cluster.nodes[standby].server.name,))
+        for _ in range(1000):
+            await asyncio.sleep(0.002)
+            assert "slots_unprotected" not in read_conditions(cluster)
+        assert get_writer(cluster, WriterRole.STANDBY) != standby
+
+    run_script(play_script, edit_spec=use_six_racks)
+
+
+@pytest.mark.parametrize("duration_s", [0.3, 20])
+def test_only_a_link_that_stays_slow_is_reported(duration_s):
+    """The delay hits the writer's first append to the node, as it can just after the node has booted."""
+
+    async def play_script(cluster, operator):
+        await asyncio.sleep(3)
+        lease = cluster.read_slot_record(1).find_lease(WriterRole.OWNER)
+        node, subjects = lease.nodeset[0].node, set()
+        link = faults.get_host(cluster, lease.writer.node), faults.get_host(cluster, node)
+        cluster.fabric.extra_delays_s[link] = 0.3
+        await operator.start_run()
+        timer = cluster.loop.call_later(duration_s, cluster.fabric.extra_delays_s.clear)
+        for _ in range(80):
+            await asyncio.sleep(0.1)
+            if condition := read_conditions(cluster).get("storage_bypassed"):
+                subjects.update(condition.subjects)
+        timer.cancel()
+        cluster.fabric.extra_delays_s.clear()
+        assert subjects == ({node} if duration_s > 1 else set())
+
+    run_script(play_script, edit_spec=use_six_racks)

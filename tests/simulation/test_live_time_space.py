@@ -24,7 +24,7 @@ def declare_rates(spec):
 )
 def test_live_time_needs_room_for_each_copy_of_a_dump(free_fractions, expected_state, monkeypatch):
     ignore_triggers(monkeypatch)
-    monkeypatch.setattr("runctl.controller.cell.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
+    monkeypatch.setattr("runctl.slot_control.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
 
     async def play_script(cluster, _operator):
         for disk, fraction in zip(cluster.disks.values(), free_fractions, strict=True):

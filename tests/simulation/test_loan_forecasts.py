@@ -7,7 +7,6 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.cell.slots.eviction import EXCLUSIVE_CRASH_COUNT
 from runctl.etcd.keys import EVENTS
 from runctl.model.cells import CellSpec
 from runctl.model.identifiers import NodeKind
@@ -15,6 +14,7 @@ from runctl.model.slot_ranges import compress_slots
 from runctl.protocol.maintenance import CheckDrain
 from runctl.protocol.queries import MoveSlots
 from runctl.runs.exclusions import exclude_slots
+from runctl.slot_control.placement.eviction import EXCLUSIVE_CRASH_COUNT
 from runctl.transport.errors import RefusedError
 from tests.simulation.faults import cut_links, kill_nodes, list_hosts, restart_nodes
 from tests.simulation.health_checks import run_health_script
@@ -24,8 +24,8 @@ from tests.simulation.lending import (
     read_owner_servers,
     run_lending_script,
 )
-from tests.simulation.scenario import wait_until_capturing
-from tests.simulation.virtual_cluster import FRONTEND
+from tests.simulation.scenario import run_script, wait_until_capturing
+from tests.simulation.virtual_cluster import FRONTEND, scale_spec, use_two_replicas
 from tests.support.leases import count_granted_leases
 
 
@@ -57,6 +57,22 @@ def test_room_on_servers_that_cannot_save_prevents_no_loan(cut_servers, peer):
     run_lending_script(play_script, edit_spec=lambda spec: divide_slots(spec, (6, 3), (4, 5)))
 
 
+@pytest.mark.parametrize("peer", ["frontend", "storage"])
+def test_drain_counts_no_room_on_a_server_that_cannot_save(peer):
+    async def play_script(cluster, operator):
+        storage_hosts = [cluster.nodes[name].address.host for name in cluster.disks]
+        await operator.controller.call(CheckDrain("r1", []))
+        for _ in cut_links(cluster, ["r0"], [FRONTEND.host] if peer == "frontend" else storage_hosts):
+            # By then the server has lost its slots, and has reported no fault for a whole ring.
+            await asyncio.sleep(3 * cluster.spec.ring_depth_s + 10)
+            with pytest.raises(RefusedError, match="no other server has capacity"):
+                await operator.controller.call(CheckDrain("r1", []))
+        await asyncio.sleep(5)
+        await operator.controller.call(CheckDrain("r1", []))
+
+    run_script(play_script, edit_spec=lambda spec: scale_spec(use_two_replicas(spec), 6, 3))
+
+
 def use_uneven_rates(bandwidth_bytes_per_s, spec):
     spec = divide_slots(spec, (18, 3), (6, 7))
     slots = [replace(slot, raw_bytes_per_s=1000.0 * (1 + slot.slot * 7 % 11)) for slot in spec.slots]
@@ -69,13 +85,13 @@ def test_slots_with_uneven_rates_fit_their_first_loan(bandwidth_bytes_per_s, mon
     async def play_script(cluster, _operator):
         for _ in power_off_servers(cluster, "r00", "r01", "r02"):
             # The servers are declared silent at different times, and a request in between would be for fewer slots.
-            with patch("runctl.controller.cell.loans.LoanReconciler._plan_borrowing", lambda _, borrower: borrower):
+            with patch("runctl.slot_control.loans.LoanReconciler._plan_borrowing", lambda _, borrower: borrower):
                 await asyncio.sleep(1)
             await asyncio.sleep(11)
             assert count_loans(cluster) == 1
 
     # A measurement of rates needs a real disk and clock.
-    monkeypatch.setattr("runctl.controller.cell.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
+    monkeypatch.setattr("runctl.slot_control.capacity_monitor.CapacityMonitor._is_load_light", lambda _: False)
     run_lending_script(play_script, edit_spec=partial(use_uneven_rates, bandwidth_bytes_per_s))
 
 

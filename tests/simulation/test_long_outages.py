@@ -9,6 +9,7 @@ from runctl.etcd.keys import LOSSES
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.ticks import to_ticks
+from runctl.readout.core.progress import build_progress
 from runctl.sim.faults import FaultKind
 from tests.simulation import faults
 from tests.simulation.scenario import run_script, settle_runs, wait_until
@@ -29,7 +30,7 @@ def test_extents_that_the_writers_forget_in_an_outage_enter_the_log(restarts_wri
                 for _ in faults.pause_nodes(cluster, [owner]):
                     await asyncio.sleep(0.5)
                 await asyncio.sleep(0.5)
-            progress = cluster.daemons[owner].slots.captures[1].build_progress(cluster.loop.time())
+            progress = build_progress(cluster.daemons[owner].slots.captures[1], cluster.loop.time())
             assert max(len(log.extents) for log in progress.streams) == MAX_EXTENT_COUNT
         if restarts_writers:
             faults.restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))

@@ -38,7 +38,7 @@ def read_last_dump(cluster):
     return list(cluster.read_table(DUMPS).values())[-1]
 
 
-async def list_dump_gaps(cluster, operator, dump, streams=tuple(Stream)):
+async def list_dump_gaps(cluster, operator, dump, streams=(Stream.REDUCED, Stream.RAW)):
     """Return the gaps in `streams` of SLOT as `get gaps` computes them."""
     [progress] = await operator.controller.cells.call_all_cells(GetLogProgress(dump.start_tick))
     losses = [LogGap(*parse_log_key(LOSSES, key), gap) for key, gap in cluster.read_table(LOSSES).items()]

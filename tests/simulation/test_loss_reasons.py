@@ -7,25 +7,25 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from runctl.archive.source import DataSource
-from runctl.controller.cell.slots.fences import FenceSender
-from runctl.controller.publisher import DesiredStatePublisher
 from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.client import READ_TIMEOUT_S, FrontendClient
-from runctl.frontend.witnesses import FrontendWitnesses
+from runctl.frontend.witnesses import FrontendWitnesses, Verdict
 from runctl.model.blocks import LogRange, mark_requested
 from runctl.model.gaps import Gap, GapReason, merge_gaps
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import MAX_TICK, floor_to_grid
 from runctl.protocol.storage import ReadLog
+from runctl.reconciliation.publisher import DesiredStatePublisher
 from runctl.runs.tables import DUMPS, RUNS
+from runctl.slot_control.logs.fences import FenceSender
 from runctl.storage.copier import RangeCopier
 from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.faults import cut_links, cut_power, get_host, list_hosts, list_writers, pause_control_plane
 from tests.simulation.health_checks import restart_active_controllers
-from tests.simulation.scenario import settle_runs, wait_until_capturing
+from tests.simulation.scenario import settle_runs, wait_until, wait_until_capturing
 from tests.simulation.test_lookback import SLOT, list_dump_gaps, read_last_dump, send_alert_to_owners
 from tests.simulation.test_store_rollback import roll_back_store
 from tests.simulation.virtual_cluster import FRONTEND, GRID_TICKS, build_payload
@@ -94,6 +94,7 @@ def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch
     async def play_script(cluster, operator, _oracle):
         with monkeypatch.context() as patch:
             patch.setattr(DesiredStatePublisher, "broadcast", lambda *_: None)
+            patch.setattr(Operator, "_propose_windows", AsyncMock())
             await operator.start_run(is_raw=True)
             await asyncio.sleep(7)
             alert = operator.build_alert(0.0)
@@ -107,7 +108,7 @@ def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch
     run_lossy_script(play_script, monkeypatch)
 
 
-def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forget_it(monkeypatch):
+def test_timely_loss_that_the_store_and_the_controllers_forget_is_cause_unknown(monkeypatch):
     async def play_script(cluster, operator, oracle):
         snapshot = cluster.store.take_snapshot()
         await operator.send_alert()
@@ -116,6 +117,10 @@ def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forge
         await operator.record_alert(delayed_alert)
         await settle_runs(cluster, operator)
         await asyncio.sleep(0.5)
+        # Until an assignment tells them that the loss is committed, the writers would report its reason again.
+        writers = [cluster.daemons[name].slots for name in cluster.list_names(NodeKind.READOUT)]
+        logs = [log for writer in writers for slot in writer.captures.values() for log in slot.writers.values()]
+        await wait_until(lambda: not any(log.losses for log in logs))
         roll_back_store(cluster, oracle, snapshot)
         for name in cluster.list_names(NodeKind.CONTROLLER):
             cluster.kill_node(name)
@@ -126,7 +131,7 @@ def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forge
         async with asyncio.timeout(3):
             while cluster.read_slot_record(SLOT).leases[0].writer is None:
                 await asyncio.sleep(0.01)
-        expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.RING_OVERRUN)
+        expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.CAUSE_UNKNOWN)
         await check_losses(cluster, operator, read_last_dump(cluster), [expected_loss])
 
     run_lossy_script(play_script, monkeypatch)
@@ -192,9 +197,10 @@ def isolate_frontend_and_kill_owner(cluster):
         (cut_both_writers_from_frontend_and_drop_polls, GapReason.RING_OVERRUN),
         (isolate_all_writers, GapReason.RING_OVERRUN),
         (isolate_frontend, GapReason.FRONTEND_DOWN),
-        (isolate_frontend_and_kill_owner, GapReason.FRONTEND_DOWN),
+        (isolate_frontend_and_kill_owner, GapReason.CAUSE_UNKNOWN),
     ],
 )
+@pytest.mark.usefixtures("no_dormant_leases")
 def test_silence_is_frontend_down_only_if_other_servers_confirm_it(fault, expected_reason, monkeypatch):
     check_reason_without_control_plane(fault, expected_reason, monkeypatch)
 
@@ -216,7 +222,7 @@ def check_reason_without_control_plane(fault, expected_reason, monkeypatch):
 
 
 def test_oracle_catches_a_writer_that_takes_its_own_isolation_for_an_outage(monkeypatch):
-    monkeypatch.setattr(FrontendWitnesses, "confirm_outage", AsyncMock(return_value=True))
+    monkeypatch.setattr(FrontendWitnesses, "assess_silence", AsyncMock(return_value=Verdict.CONFIRMED))
     with pytest.raises(AssertionError, match="are frontend_down, but it was not down"):
         check_reason_without_control_plane(isolate_all_writers, GapReason.FRONTEND_DOWN, monkeypatch)
 

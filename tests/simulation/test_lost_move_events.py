@@ -5,10 +5,10 @@ import contextlib
 
 import pytest
 
-from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import EVENTS, PENDING_EVENTS, SLOTS
 from runctl.model.leases import WriterRole
 from runctl.protocol.queries import MoveSlots, SlotOrigin
+from runctl.reconciliation.term_store import TermStore
 from runctl.transport.errors import RefusedError, TransportError
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.scenario import run_script, wait_until
@@ -39,6 +39,7 @@ def check_move_event(inject_fault):
         await asyncio.sleep(5)
         events = cluster.read_table(EVENTS).values()
         assert [event.slots for event in events if (event.kind, event.actor) == ("slots_moved", "operator")] == [(0,)]
+        assert "failover" not in [event.kind for event in events]
 
     run_script(play_script)
 
@@ -67,8 +68,8 @@ def test_retry_of_an_unfinished_move_does_not_undo_a_newer_one():
     run_script(play_script)
 
 
-def move_slot(cluster, operator):
-    return operator.controller.call(MoveSlots([0], None, "operator", origins=[read_origin(cluster)]))
+async def kill_owner(cluster, _operator):
+    cluster.kill_node(cluster.read_slot_record(0).owner.node)
 
 
 async def kill_storage_node(cluster, _operator):
@@ -76,7 +77,7 @@ async def kill_storage_node(cluster, _operator):
 
 
 @pytest.mark.parametrize("kills_controller", [False, True])
-@pytest.mark.parametrize(("kind", "cause_event"), [("failover", move_slot), ("copies_repaired", kill_storage_node)])
+@pytest.mark.parametrize(("kind", "cause_event"), [("failover", kill_owner), ("copies_repaired", kill_storage_node)])
 def test_summary_event_survives_a_kill_just_before_it_is_written(kind, cause_event, kills_controller, monkeypatch):
     async def play_script(cluster, operator):
         record_event, recorded_kinds = TermStore.record_event, []

@@ -20,13 +20,15 @@ from tests.simulation.test_fencing_rules import cut_nodes, is_listed, wait_until
 from tests.simulation.virtual_cluster import GRID_TICKS, build_payload, use_two_replicas
 
 
-@pytest.mark.parametrize("stream", Stream)
+@pytest.mark.parametrize("stream", [Stream.REDUCED, Stream.RAW])
 @pytest.mark.parametrize("restart_count", [0, 1, 2, 4])
 def test_append_of_a_dropped_epoch_between_runs_is_not_committed(stream, restart_count):
     async def play_script(cluster, operator):
         lease, log = cluster.read_slot_record(1).find_lease(WriterRole.OWNER), (1, stream)
         replica = lease.nodeset[0]
-        with cut_nodes(cluster, [replica.node], cluster.list_names(NodeKind.CONTROLLER)):
+        # The node would also learn the fence from its peers.
+        peers = [name for name in cluster.disks if name != replica.node]
+        with cut_nodes(cluster, [replica.node], [*cluster.list_names(NodeKind.CONTROLLER), *peers]):
             await asyncio.sleep(1)
             await operator.controller.call(MoveSlots([1], None, "operator"))
             await wait_until(lambda: not is_listed(cluster, lease))

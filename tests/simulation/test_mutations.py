@@ -7,16 +7,22 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.cell.archive_finality import FinalityGate
-from runctl.controller.cell.slots import grants
-from runctl.controller.cell.slots.settlement import CommitTracker
-from runctl.controller.cell.slots.table import SlotTable
-from runctl.controller.run.alerts import AlertRecorder
+from runctl.archive import disk
+from runctl.archive_control.cell.finality import FinalityGate
+from runctl.archive_control.run.copies import CopyReconciler
+from runctl.archive_control.run.reconciler import ArchiveReconciler
 from runctl.log import commit, fencing
+from runctl.log.batches import Batch
 from runctl.log.writer import LogWriter
 from runctl.model.outcomes import OutcomeTracker
 from runctl.node.link import ControllerLink
+from runctl.run_control.alerts import AlertRecorder
 from runctl.runs import dumps, transitions
+from runctl.runs.proposals import HeldProposals
+from runctl.slot_control.logs.fences import SlotFence
+from runctl.slot_control.logs.settlement import CommitTracker
+from runctl.slot_control.placement import grants
+from runctl.slot_control.state.table import SlotTable
 from runctl.storage.fences import FenceTable
 from runctl.storage.group_commit import GroupCommitter
 from runctl.storage.log_files import LogFiles
@@ -25,13 +31,16 @@ from tests.simulation import faults, test_races
 from tests.simulation import test_fencing_rules as outages
 from tests.simulation.scenario import run_script, run_seed
 from tests.simulation.store import RemoteStore
+from tests.simulation.virtual_cluster import add_archivers
 from tests.support.memory_disk import MemoryDisk
-from tests.unit.controller import test_archive_finality
+from tests.unit.archive_control import test_archive_finality
 from tests.unit.log import test_commit
 from tests.unit.storage import test_appends, test_fencing
 
 MAX_SEED_COUNT = 400
 MAX_SCRIPT_SEED_COUNT = 10
+# The trigger for which the archive's own random faults suffice.
+ARCHIVING_SEEDS = [faults.drop_store_replies]
 
 
 def compile_mutant(function, original, replacement):
@@ -47,7 +56,7 @@ def compile_mutant(function, original, replacement):
 MUTATIONS = {
     "health_ignores_outcomes": (
         [(OutcomeTracker.assess_slots, "if slot in slots}", "if False}")],
-        test_races.pause_both_writers_without_a_quorum,
+        test_races.pause_all_writers_without_a_quorum,
         "P5: health was",
     ),
     "run_starts_in_a_degraded_partition": (
@@ -61,7 +70,7 @@ MUTATIONS = {
         "P6: alert",
     ),
     "alert_that_only_agents_hold_is_never_recorded": (
-        [(AlertRecorder._add_alerts, "if alert not in self._dump_numbers", "if False")],
+        [(AlertRecorder._add_alerts, "if alert not in self._records", "if False")],
         test_races.deliver_alert_to_agents_only,
         "P6: alert",
     ),
@@ -71,7 +80,7 @@ MUTATIONS = {
         "F1:",
     ),
     "f1_one_replica_counts_as_saved": (
-        [(LogWriter.record_sync, "batch.lease.replica_count", "1")],
+        [(Batch.record_sync, "self.replica_count", "1")],
         [faults.slow_down_disk],
         "F7:",
     ),
@@ -115,6 +124,21 @@ MUTATIONS = {
         partial(test_fencing.test_restarted_node_refuses_its_old_boot_id_and_reports_the_new_one, "intact", [(0, 4)]),
         None,
     ),
+    "f3_unconfirmed_answer_counts": (
+        [(SlotFence.confirm_answers, "boot_ids.get(node) == answer.replica.boot_id", "True")],
+        outages.rejoin_between_the_answers_to_a_fence,
+        "(F1|P2):",
+    ),
+    "f4_restarted_node_is_ready_at_once": (
+        [(FenceTable.is_ready, "has_rejoin_quorum(lease, self._get_entry(slot, lease).ready_peers)", "True")],
+        outages.restart_copyset_before_retired_owner_returns,
+        "(F1|P2):",
+    ),
+    "f4_rejoin_omits_the_fences": (
+        [(FenceTable.merge_lease, "self.add_fence(state.fence)", "pass")],
+        outages.rejoin_copyset_before_retired_owner_returns,
+        "(F1|P2):",
+    ),
     "f4_append_lands_after_the_fence": (
         [(StorageService._build_fence_reply, "await self.committer.flush_writes()", "")],
         outages.fence_owner_during_its_syncs,
@@ -149,6 +173,29 @@ MUTATIONS = {
         [(FinalityGate.select_final_files, "if not awaited:", "if True:")],
         test_archive_finality.test_file_keeps_its_end_until_all_its_logs_are_final,
         None,
+    ),
+    "f8_one_archived_copy_permits_a_trim": (
+        [(CopyReconciler.is_protected, ">= self._membership.spec.replica_count", ">= 1")],
+        ARCHIVING_SEEDS,
+        "F8: after a trim",
+    ),
+    "f8_archive_file_is_not_synced": (
+        [(disk.sync_and_evict, "os.fsync(file.fileno())", "pass")],
+        ARCHIVING_SEEDS,
+        "F8: after a trim",
+    ),
+    "f8_surplus_deletion_takes_a_needed_copy": (
+        [(CopyReconciler._delete_surplus_copies, "view not in kept", "view is not kept[0]")],
+        ARCHIVING_SEEDS,
+        "F8: after the deletion",
+    ),
+    "archive_takes_ticks_twice": (
+        [
+            (CopyReconciler._catalogue_file, "self._overlaps_archive(file) and", "False and"),
+            (ArchiveReconciler._build_plan_request, "catalogue.list_untrimmed_files()", "[]"),
+        ],
+        ARCHIVING_SEEDS,
+        "P4: .* archive the same ticks",
     ),
     "f8_duplicate_is_deleted_before_it_is_archived": (
         [
@@ -187,7 +234,7 @@ MUTATIONS = {
             (
                 grants.assign_writers,
                 "(lease.writer, lease.nodeset, lease.replica_count) == terms",
-                "lease.writer == writer",
+                "lease.writer == terms[0]",
             )
         ],
         [faults.roll_back_disk],
@@ -268,7 +315,8 @@ def run_until_failure(trigger, expected):
     else:
         # A mutant can break several properties, and only the expected one shows that its check works.
         for seed in range(MAX_SEED_COUNT):
-            failure = run_seed(seed, trigger, is_tolerated=False).failure
+            options = {"edit_spec": add_archivers} if trigger is ARCHIVING_SEEDS else {}
+            failure = run_seed(seed, trigger, is_tolerated=False, **options).failure
             assert not re.search("AssertionError: " + expected, failure), failure
 
 
@@ -282,6 +330,8 @@ def test_mutation_is_caught(name, monkeypatch):
 
 
 def test_seeds_that_tolerate_no_loss_need_the_direct_path_of_a_start(monkeypatch):
+    """That path carries a start twice: as a proposal, and as a committed schedule."""
+    monkeypatch.setattr(HeldProposals, "add_proposals", lambda *_: [])
     monkeypatch.setattr(ControllerLink, "accept_direct_schedule", lambda *_: None)
     results = (run_seed(seed, faults.WINDOW_OPENING_FAULTS, is_tolerated=True) for seed in range(MAX_SEED_COUNT))
     assert any("ticks were lost to single faults" in result.failure for result in results)

@@ -47,8 +47,8 @@ def test_loss_to_full_disks_after_an_outage_is_storage_full():
     run_health_script(play_script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="paused writers do not see that the outage has ended")
-def test_loss_to_writers_that_are_paused_as_an_outage_ends_is_not_frontend_down():
+@pytest.mark.parametrize("pause_s", [2.5, 12])
+def test_loss_to_writers_that_are_paused_as_an_outage_ends_is_not_frontend_down(pause_s):
     async def play_script(cluster, operator):
         await operator.start_run()
         await asyncio.sleep(2)
@@ -57,7 +57,7 @@ def test_loss_to_writers_that_are_paused_as_an_outage_ends_is_not_frontend_down(
             await asyncio.sleep(cluster.spec.ring_depth_s + 4)
             next(pause)
         expiring_tick = cluster.get_present_tick() - to_ticks(cluster.spec.ring_depth_s)
-        await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+        await asyncio.sleep(pause_s)
         next(pause, None)
         await asyncio.sleep(cluster.spec.ring_depth_s)
         assert measure_attributed_time(cluster, expiring_tick) < MAX_RESUME_DELAY_S

@@ -6,8 +6,9 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from runctl.etcd.keys import LOSSES
+from runctl.etcd.keys import LOSSES, parse_log_key
 from runctl.frontend.witnesses import FrontendWitnesses
+from runctl.model.blocks import apply_indexed_reasons, build_gap_block, mark_archived
 from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.leases import WriterRole
 from runctl.model.ticks import to_ticks
@@ -19,6 +20,7 @@ from tests.simulation.faults import (
     list_hosts,
     list_writers,
     lose_all_power,
+    pause_control_plane,
     restart_nodes,
 )
 from tests.simulation.health_checks import restart_active_controllers, run_health_script
@@ -60,12 +62,13 @@ def test_tick_that_left_the_ring_before_an_outage_is_not_attributed_to_it():
         capture = cluster.daemons[cluster.read_slot_record(1).owner.node].slots.captures[1]
         expiring_tick = cluster.get_present_tick() - to_ticks(cluster.spec.ring_depth_s)
         for _ in cut_links(cluster, [FRONTEND.host], list_hosts(cluster)):
-            await wait_until(lambda: capture.outage_range)
-        assert expiring_tick - to_ticks(0.2) < capture.outage_range[0] <= expiring_tick
+            await wait_until(lambda: capture.evidence.outages)
+        assert expiring_tick - to_ticks(0.2) < capture.evidence.outages[0].start_tick <= expiring_tick
 
     run_health_script(play_script)
 
 
+@pytest.mark.usefixtures("has_dormant_leases")
 def test_reason_of_a_frontend_gap_in_a_lookback_outlives_the_writers_and_the_controller():
     """The gap is pending until the ticks before the dump have left the ring, and the new writers cannot read it."""
 
@@ -84,6 +87,7 @@ def test_reason_of_a_frontend_gap_in_a_lookback_outlives_the_writers_and_the_con
     run_health_script(play_script)
 
 
+@pytest.mark.usefixtures("has_dormant_leases")
 def test_reason_of_a_frontend_gap_whose_fence_is_blocked_outlives_the_writers_and_the_controller():
     async def play_script(cluster, operator):
         await operator.start_run()
@@ -101,22 +105,46 @@ def test_reason_of_a_frontend_gap_whose_fence_is_blocked_outlives_the_writers_an
     run_health_script(play_script)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a delayed alert changes alert_late to ring_overrun in a settled dump, whose archive file keeps alert_late",
-)
-def test_reasons_of_a_dump_that_can_be_archived_are_final():
+@pytest.mark.parametrize("restart_count", [1, 2, 4])
+def test_reason_of_a_frontend_gap_outlives_its_writers_without_a_controller(restart_count):
+    """After the fourth restart no epoch is left, and the writers get new leases from the controller."""
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        for _ in pause_control_plane(cluster):
+            for _ in hold_frontend_fault(cluster, FaultKind.FRONTEND_LINK_DOWN, slots=[SLOT]):
+                await asyncio.sleep(1)
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+            for _ in range(restart_count):
+                restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
+                await asyncio.sleep(2.5)
+        await wait_until(lambda: cluster.read_table(LOSSES), 30)
+        await asyncio.sleep(3)
+        assert {gap.reason for gap in cluster.read_table(LOSSES).values()} == {"frontend_down"}
+
+    run_health_script(play_script)
+
+
+def test_archived_records_of_a_dump_stay_true_when_a_delayed_alert_is_recorded():
+    def list_losses(cluster):
+        losses = cluster.read_table(LOSSES).items()
+        return sorted(gap for key, gap in losses if parse_log_key(LOSSES, key) == (SLOT, Stream.RAW))
+
+    def read_reasons(block, losses):
+        return [part.gap_reason for part in apply_indexed_reasons(block, losses)]
+
     async def play_script(cluster, operator):
         delayed_alert = operator.build_alert(3.9)
         await asyncio.sleep(2)
         await operator.send_alert(8.0, is_drill=True)
         await wait_until(lambda: read_last_dump(cluster).is_settled, 30)
-        dump = read_last_dump(cluster)
-        settled_gaps = await list_dump_gaps(cluster, operator, dump, [Stream.RAW])
+        [loss] = list_losses(cluster)
+        archived = mark_archived(build_gap_block(SLOT, Stream.RAW, loss))
+        assert (archived.gap_reason, read_reasons(archived, [loss])) == ("cause_unknown", ["alert_late"])
         await operator.record_alert(delayed_alert)
         await asyncio.sleep(5)
-        assert await list_dump_gaps(cluster, operator, dump, [Stream.RAW]) == settled_gaps
+        assert read_reasons(archived, list_losses(cluster)) == ["alert_late", "ring_overrun"]
 
     run_health_script(play_script)
 

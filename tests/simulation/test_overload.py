@@ -9,6 +9,8 @@ from tests.support.leases import count_granted_leases
 
 # A server receives each byte that it relays, sends it twice, and stores two copies for others.
 LINK_BYTES_PER_RELAYED_BYTE = 5
+# With one copy on the writer's own disk, three of those five bytes remain.
+LOCAL_COPY_TRAFFIC_RATIO = 3 / 5
 
 
 def check_overload(metrics):
@@ -53,11 +55,12 @@ def test_saturated_disk_beside_idle_ones_keeps_its_nodesets(count_epochs, max_co
 
 def test_saturated_links_carry_few_resends_and_copies():
     link_bytes_per_s = LINK_BYTES_PER_RELAYED_BYTE * 400e6 / 8
-    load = Load(offered_bytes_per_s=600e6, link_bytes_per_s=link_bytes_per_s, pretrigger_s=8, duration_s=4)
+    # With the local copy, the links suffice for 667e6.
+    load = Load(offered_bytes_per_s=800e6, link_bytes_per_s=link_bytes_per_s, pretrigger_s=8, duration_s=4)
     metrics = simulate_dump(load)
     check_overload(metrics)
-    assert metrics.saved_bytes_per_s > 0.85 * 400e6
-    assert metrics.traffic_ratio < 1.1
+    assert metrics.saved_bytes_per_s > 0.78 * 400e6 / LOCAL_COPY_TRAFFIC_RATIO
+    assert metrics.traffic_ratio < 1.1 * LOCAL_COPY_TRAFFIC_RATIO
 
 
 def test_slow_reads_and_disks_on_their_reserve_do_not_change_the_reason_of_an_overrun():
@@ -103,3 +106,11 @@ def test_rack_loss_among_18_uneven_servers_at_the_rate_of_their_links_keeps_its_
     assert (metrics.lost_s, metrics.healthy_move_count) == ({}, 0)
     assert metrics.min_ring_headroom_s > 2.5
     assert metrics.traffic_ratio < 0.85
+
+
+def test_helper_that_is_replaced_in_an_overload_saves_all_that_it_has_read():
+    """No three writers can save one of these slots, so the controller tries other auxiliary writers."""
+    load = Load(offered_bytes_per_s=3400e6, link_bytes_per_s=1000e6, slot_count=2, busy_slot_count=0, duration_s=10)
+    metrics = simulate_dump(load)
+    assert metrics.lost_s and metrics.new_epoch_count > 0
+    assert metrics.audit_violations == []

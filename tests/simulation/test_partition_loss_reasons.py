@@ -11,10 +11,6 @@ from tests.simulation import test_loss_reasons as loss_reasons
 from tests.simulation.faults import cut_links, get_host, list_hosts, list_writers, pause_control_plane
 from tests.simulation.scenario import settle_runs, wait_until_capturing
 
-MAJORITY_PARTITION_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a majority of racks that are cut off together records frontend_down"
-)
-
 
 def isolate_both_writers_together(cluster):
     """Two of the three readout racks reach only each other. The front-end goes on answering the third."""
@@ -30,10 +26,12 @@ def isolate_both_writers_together(cluster):
         (loss_reasons.cut_both_writers_from_frontend_and_drop_polls, set()),
         (loss_reasons.isolate_all_writers, {GapReason.RING_OVERRUN}),
         (loss_reasons.isolate_frontend, {GapReason.FRONTEND_DOWN}),
-        (loss_reasons.isolate_frontend_and_kill_owner, {GapReason.FRONTEND_DOWN}),
-        pytest.param(isolate_both_writers_together, {GapReason.RING_OVERRUN}, marks=MAJORITY_PARTITION_BUG),
+        # In these two, the remaining writers get the same answers.
+        (loss_reasons.isolate_frontend_and_kill_owner, {GapReason.CAUSE_UNKNOWN}),
+        (isolate_both_writers_together, {GapReason.CAUSE_UNKNOWN}),
     ],
 )
+@pytest.mark.usefixtures("no_dormant_leases")
 def test_loss_reasons_with_proxies(fault, expected_reasons, monkeypatch):
     async def play_script(cluster, operator, _):
         await operator.start_run()

@@ -8,6 +8,9 @@ import pytest
 from runctl.api.schemas.data import DataSelection
 from runctl.api_server.routes import data
 from runctl.client.export import Export
+from runctl.etcd.keys import STATE_PREFIX
+from runctl.etcd.mirror import Mirror
+from runctl.etcd.store import build_prefix_range
 from runctl.log.writer import LogWriter
 from runctl.model.blocks import LogRange
 from runctl.model.ticks import count_ticks, subtract_ranges
@@ -33,6 +36,7 @@ def build_api_context(cluster, operator):
         spec=cluster.spec, controller=operator.controller, peers=operator.peers, read_record=read_record
     )
     context.store = RemoteStore(cluster.store, cluster.fabric, OPERATOR_HOST)
+    context.mirror = Mirror(context.store, build_prefix_range(STATE_PREFIX))
     context.get_service = lambda service_type: service_type(context)
     return context
 

@@ -90,4 +90,5 @@ def test_lent_disks_reserve_space_for_the_dumps_of_both_cells(monkeypatch):
         assert {cluster.daemons[node].service.log.space.dump_reserve_bytes for node in cluster.disks} == {2000}
 
     monkeypatch.setattr(ClusterSpec, "compute_dump_reserve", lambda *_: 1000)
+    monkeypatch.setattr(ClusterSpec, "is_dump_size_unknown", False)
     scenario.run_script(play_script, edit_spec=use_one_row_per_cell)

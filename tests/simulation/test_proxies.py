@@ -57,21 +57,32 @@ async def slow_down_both_writers(world):
     await pause_until_dump_end(world, FAULT_TIME_S)
 
 
+@pytest.mark.usefixtures("has_dormant_leases")
 def test_slot_with_two_slow_writers_loses_nothing():
     assert record_dump(LOAD, slow_down_both_writers).metrics.lost_s == {}
 
 
-def test_last_writer_that_is_cut_off_from_its_frontend_loses_nothing():
-    async def play_script(cluster, _operator):
-        # The scenario only records the run in etcd, whereas `run start` also waits until the writers have its window.
-        writers = [cluster.daemons[name].slots for name in cluster.list_names(NodeKind.READOUT)]
-        await wait_until(lambda: not any(capture.is_idle for slots in writers for capture in slots.captures.values()))
-        for _ in zip(
-            cut_owner_from_frontend_and_kill_standby(cluster), faults.pause_control_plane(cluster), strict=True
-        ):
-            await asyncio.sleep(cluster.spec.ring_depth_s + 5)
+async def cut_off_last_writer(cluster, _operator):
+    for _ in zip(cut_owner_from_frontend_and_kill_standby(cluster), faults.pause_control_plane(cluster), strict=True):
+        await asyncio.sleep(cluster.spec.ring_depth_s + 5)
 
-    run_script(play_script)
+
+@pytest.mark.usefixtures("no_dormant_leases")
+def test_last_writer_that_is_cut_off_from_its_frontend_loses_nothing():
+    run_script(cut_off_last_writer)
+
+
+def test_dormant_writer_with_more_slots_than_its_capacity_loses_nothing():
+    run_script(cut_off_last_writer, max_age_s=RING_DEPTH_S)
+
+
+@pytest.mark.xfail(
+    reason="the unsaved age reaches about 7 s; see journal/changed-tests-0.4.0.md",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: P5: a fragment was unsaved for [5-9][.]"),
+)
+def test_dormant_writer_with_more_slots_than_its_capacity_saves_within_5_s():
+    run_script(cut_off_last_writer)
 
 
 def test_server_that_was_added_after_the_writers_started_is_a_proxy():
@@ -88,6 +99,7 @@ def test_server_that_was_added_after_the_writers_started_is_a_proxy():
     run_script(play_script, max_age_s=RING_DEPTH_S)
 
 
+@pytest.mark.usefixtures("no_dormant_leases")
 def test_owner_that_has_used_proxies_reads_as_soon_as_it_reaches_its_frontend_again():
     async def play_script(cluster, _operator):
         await asyncio.sleep(1)

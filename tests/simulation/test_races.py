@@ -39,10 +39,10 @@ async def deliver_alert_to_agents_only(cluster, operator):
     assert recorded == [(alert,)], f"P6: alert {alert.id} is in no dump"
 
 
-async def pause_both_writers_without_a_quorum(cluster, operator):
+async def pause_all_writers_without_a_quorum(cluster, operator):
     """Slot 1 saves nothing for longer than health may hide, and keeps its owner because no lease can change."""
     await asyncio.sleep(3)
-    writers = faults.list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY)
+    writers = faults.list_writers(cluster, WriterRole.OWNER, WriterRole.STANDBY, WriterRole.AUXILIARY)
     for _ in faults.cut_links(cluster, [STORE_HOST], faults.list_hosts(cluster)):
         for _ in faults.pause_nodes(cluster, writers):
             await asyncio.sleep(4)
@@ -198,7 +198,7 @@ async def deliver_heartbeat_of_ended_process(cluster, operator):
     [
         lose_power_when_retired_lease_is_dropped,
         deliver_alert_to_agents_only,
-        pause_both_writers_without_a_quorum,
+        pause_all_writers_without_a_quorum,
         grant_during_log_commit,
         commit_log_during_grant,
         start_run_while_stop_is_unanswered,

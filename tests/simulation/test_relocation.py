@@ -11,6 +11,7 @@ from runctl.model.capacity import Resource
 from runctl.model.health import Health
 from runctl.model.spec import PlacementSpec
 from runctl.protocol.capacity import MeasuredRates
+from runctl.protocol.queries import MoveSlots
 from tests.simulation.health_checks import run_health_script, sample_health
 from tests.simulation.lending import monitor_capacity
 from tests.simulation.scenario import run_script, wait_until
@@ -103,3 +104,22 @@ def test_slot_that_apply_adds_gets_the_bandwidth_of_an_exchanged_slot(monkeypatc
         assert not cluster.read_table(LOSSES)
 
     run_script(play_script, edit_spec=limit_first_server)
+
+
+def test_cabled_slot_keeps_its_server_when_apply_lowers_the_capacity_there():
+    def edit_spec(spec):
+        spec = label_servers(scale_spec(spec, 4, 2), ["r0"])
+        return replace(spec, slots=(*spec.slots[:-1], replace(spec.slots[-1], placement=CABLING)))
+
+    async def play_script(cluster, operator):
+        spec = cluster.spec
+        if len(list_owned_slots(cluster, "readout-r0-0")) == 1:
+            await operator.controller.cells.move_slots(MoveSlots([0], "r0", "operator"), 5)
+        assert len(list_owned_slots(cluster, "readout-r0-0")) == 2
+        servers = (replace(server, slot_capacity=1) if server.name == "r0" else server for server in spec.servers)
+        await apply_spec(cluster, operator, replace(spec, servers=tuple(servers)))
+        await asyncio.sleep(spec.ring_depth_s + 2)
+        assert list_owned_slots(cluster, "readout-r0-0") == {3}
+        assert not cluster.read_table(LOSSES)
+
+    run_script(play_script, edit_spec=edit_spec)

@@ -4,6 +4,7 @@ import pytest
 
 from runctl.etcd.keys import DIRECTIVES, RECOVERY
 from runctl.etcd.store import Transaction
+from runctl.model.leases import SKIPPED_EPOCH_COUNT
 from runctl.runs.restoration import RESTORE_EVIDENCE
 from tests.simulation import scenario
 from tests.simulation.commands import Operator, update_directives
@@ -26,7 +27,7 @@ def test_only_a_rollback_cancels_the_stored_drains(monkeypatch, is_rolled_back):
         else:
             oracle.is_store_rolled_back = True
             cluster.store.apply_transaction(Transaction({}, {RECOVERY.prefix: RECOVERY.encode(RESTORE_EVIDENCE)}))
-        await scenario.wait_until(lambda: min(read_epochs(cluster)) > epoch + 100, 30)
+        await scenario.wait_until(lambda: min(read_epochs(cluster)) > epoch + SKIPPED_EPOCH_COUNT // 10, 30)
         directives = cluster.read_table(DIRECTIVES)[DIRECTIVES.prefix]
         assert directives.draining_servers == (() if is_rolled_back else ("r0",))
 

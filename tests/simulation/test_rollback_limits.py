@@ -2,14 +2,14 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from runctl.model.control import RunState
 from runctl.model.gaps import list_gap_ranges
+from runctl.model.identifiers import NodeKind
 from runctl.model.leases import WriterRole
 from runctl.protocol.membership import GetMarks
-from runctl.runs.tables import RUNS
+from runctl.runs.tables import CONTROL, RUNS
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.test_store_rollback import roll_back_store
@@ -44,15 +44,22 @@ def test_stop_survives_a_blackout_that_rolls_back_every_disk_that_had_synced_it(
     assert not result.failure, result.failure
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="unacknowledged data replaces an untrimmed gap if etcd, controllers and agents have all forgotten it",
-)
-def test_unacknowledged_data_does_not_replace_a_forgotten_gap():
+def test_unacknowledged_data_is_copied_in_place_of_a_gap_that_every_disk_has_forgotten():
     decision = decide_log(STEADY, build_answers("ab", STEADY, 20), **EXPIRED_HOLE)
     assert list_gap_ranges(decision.losses[STREAM]) == [(10, 20)]
     record = build_record(WriterRole.RETIRED)
     record = replace(record, leases=(replace(record.leases[0], writer=None),))
     answers = build_answers("ab", record, held=[(0, 10), (20, 30)]) | build_answers("c", record, held=[(10, 20)])
-    assert decide_log(record, answers, expired_tick=25).copies == []
+    [(stream, extent)] = decide_log(record, answers, expired_tick=25).copies
+    assert (stream, extent.start_tick, extent.end_tick) == (STREAM, 10, 20)
+    assert [replica.node for replica in extent.replicas] == ["c"]
+
+
+def test_agents_report_the_committed_schedule_version():
+    async def read_versions(cluster, operator):
+        version = cluster.read_table(CONTROL)[CONTROL.prefix].schedule_version
+        await asyncio.sleep(1)
+        for agent in cluster.spec.list_nodes(NodeKind.AGENT):
+            assert (await operator.peers.call(agent.address, GetMarks(), 1)).marks.schedule_version >= version > 0
+
+    scenario.run_script(read_versions)

@@ -9,6 +9,7 @@ def test_promises_hold(first_seed):
         result = run_random_seed(seed)
         assert not result.failure, f"seed {seed}: {result.failure}"
         assert result.counts["fragments"] > 0
+        assert result.counts["archived_fragments"] == (result.counts["fragments"] if seed % 3 == 0 else 0)
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])

@@ -5,12 +5,12 @@ from unittest.mock import patch
 
 import pytest
 
-from runctl.controller.cell.slots.logs import LogReconciler
-from runctl.controller.publisher import DesiredStatePublisher
 from runctl.model.control import RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind, Stream
+from runctl.reconciliation.publisher import DesiredStatePublisher
 from runctl.runs.tables import RUNS
+from runctl.slot_control.logs.reconciler import LogReconciler
 from tests.simulation.faults import kill_nodes, lose_all_power
 from tests.simulation.scenario import hold_fault, run_script, settle_runs, wait_until_capturing
 from tests.simulation.test_lookback import list_dump_gaps, read_last_dump
@@ -112,7 +112,7 @@ async def deliver_stop_after_its_tick_is_saved(cluster, operator):
     with patch.object(owner._link, "on_schedule") as withheld:
         await operator.stop_run()
         await asyncio.sleep(1)
-    with patch.object(owner.slots.changed, "notify") as request_report:
+    with patch.object(owner.shell.changed, "notify") as request_report:
         owner._set_schedule(withheld.call_args_list[0].args[0])
     assert request_report.called
     owner._set_schedule(withheld.call_args_list[-1].args[0])

@@ -62,12 +62,9 @@ def build_long_alert(operator, is_drill=False):
 
 def test_alert_that_a_standby_confirms_reaches_an_owner_whose_agent_hangs():
     async def play_script(cluster, operator):
-        # Like `run start`, wait until the writers have the run's window. An unconfirmed start promises no capture.
-        delivery, version = get_api_servers(cluster)[0].dispatcher._delivery, cluster.read_control().schedule_version
-        assert not await delivery.confirm_schedule(version, set(cluster.spec.slots_by_id), 5.0)
         owner_host, standby_host = get_writer_hosts(cluster, 1)
         with pause_agents(cluster, [owner_host]), pause_control_plane(cluster):
-            request = DeliverWindows(operator.build_alert(0), needs_sync=True)
+            request = DeliverWindows(operator.build_alert(0), needs_sync=True, slots=[1])
             assert 1 in (await deliver_windows(cluster, operator, standby_host, request)).slots
             await asyncio.sleep(OUTAGE_S)
         await wait_until(lambda: cluster.read_control().last_dump_number)

@@ -53,7 +53,7 @@ async def drop_packets_to_frontends(world):
     await asyncio.sleep(FAULT_TIME_S)
     owner = world.read_slot_record(0).owner.node
     drop_packets(world, {get_host(world, owner)}, list_frontend_hosts(world), world.random.uniform(0.1, 0.15))
-    peers, reports = world.daemons[owner].slots.peers, []
+    peers, reports = world.daemons[owner].shell.peers, []
     relay_report = peers.relay_report
     peers.relay_report = lambda report, nodes: (reports.append(report), relay_report(report, nodes))
     await pause_until_dump_end(world, FAULT_TIME_S)
@@ -74,12 +74,17 @@ async def limit_link_of_one_server(world):
     rates = {slot.slot: slot.raw_bytes_per_s for slot in world.spec.slots}
     bytes_per_s = world.load.offered_bytes_per_s * sum(map(rates.get, slots)) / sum(rates.values())
     world.fabric.links["r1-s2"].bytes_per_s = 3 * bytes_per_s / 4
-    return slots
+    leased_slots = {
+        record.slot
+        for record in world.read_table(SLOTS).values()
+        if any(lease.writer.node == "readout-r1-s2-0" for lease in record.list_valid_leases())
+    }
+    return slots, leased_slots
 
 
 def test_standbys_save_what_a_slow_link_cannot_and_no_other_slot_is_affected():
     record = record_dump(SMALL, limit_link_of_one_server)
-    slots = record.script_result
+    slots, leased_slots = record.script_result
     assert record.metrics.lost_s == {}
     assert record.find_peak_age(FAULT_TIME_S) < 2
     for slot in slots:
@@ -87,7 +92,10 @@ def test_standbys_save_what_a_slow_link_cannot_and_no_other_slot_is_affected():
         assert first_help.time_s - FAULT_TIME_S < 1
     assert record.find_peak_age(FAULT_TIME_S, set(range(SMALL.slot_count)) - slots) < 0.3
     assert record.compute_duplicate_fraction() < 0.05
-    assert record.metrics.new_epoch_count <= 3 * len(slots)
+    # Each other slot of which the slow server is a writer may also get a new dormant lease.
+    saving_writers = {(save.slot, save.writer) for save in record.saves}
+    dormant_slots = {slot for slot, node in record.metrics.new_auxiliary_writers if (slot, node) not in saving_writers}
+    assert record.metrics.new_epoch_count - len(dormant_slots & (leased_slots - slots)) <= 3 * len(slots)
 
 
 async def cut_node_then_lose_rack(world, node_index=2):
@@ -102,7 +110,7 @@ async def cut_node_then_lose_rack(world, node_index=2):
     node = next(replica.node for replica in replicas if replica.rack != rack and get_host(world, replica.node) != host)
     for _ in cut_links(world, [host], [get_host(world, node)]):
         await asyncio.sleep(4)
-        unreachable_nodes = world.daemons[standby.writer.node].slots._replicator.list_unreachable_nodes()
+        unreachable_nodes = world.daemons[standby.writer.node].shell.core.router.monitor.list_unreachable_nodes()
         for _ in cut_power(world, [name for name, node in world.nodes.items() if node.server.rack == rack]):
             await pause_until_dump_end(world, 4)
     return node, unreachable_nodes

@@ -75,7 +75,7 @@ def test_evicted_server_is_no_spare_capacity_until_it_is_measured_as_fast(measur
 @pytest.mark.parametrize("measured_bytes_per_s", [None, SLOT_BYTES_PER_S])
 def test_standby_that_is_measured_as_too_slow_is_replaced(measured_bytes_per_s, network_rates):
     async def play_script(cluster, operator):
-        assert set(list_roles(cluster, "readout-r3-0")) == {"standby"}
+        assert set(list_roles(cluster, "readout-r3-0")) - {"auxiliary"} == {"standby"}
         await asyncio.sleep(15)
         assert await read_health_changes(cluster, operator) == [Health.HEALTHY]
         assert not list_roles(cluster, "readout-r3-0")

@@ -9,7 +9,8 @@ from runctl.model.identifiers import NodeKind
 from tests.simulation import control_faults
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.lending import power_off_servers, read_owner_servers
-from tests.simulation.virtual_cluster import CONTROLLER_KINDS, use_two_cells
+from tests.simulation.scenario import run_script
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, PARTITION, use_two_cells
 
 TAKEOVER_LIMIT_S = 3.0
 PROBE_CPU_TIME_S = 0.04
@@ -79,6 +80,22 @@ def test_starved_standbys_do_not_depose_a_controller_whose_heartbeats_are_late(c
                 assert cluster.read_terms() == terms
 
     run_health_script(play_script, edit_spec=use_two_cells)
+
+
+@pytest.mark.parametrize("delay_s", [0, 8])
+def test_run_stops_and_another_loses_nothing_while_all_controllers_have_1_percent_of_a_core(delay_s):
+    async def play_script(cluster, operator):
+        for _ in control_faults.limit_all_controllers(cluster, cpu_share=0.01):
+            await asyncio.sleep(delay_s)
+            await operator.stop_run()
+            async with asyncio.timeout(30):
+                while cluster.read_control().get_current_run(PARTITION):
+                    await asyncio.sleep(0.1)
+            await operator.start_run()
+            await asyncio.sleep(cluster.spec.ring_depth_s + 2)
+            assert cluster.read_control().get_current_run(PARTITION).number == 2
+
+    run_script(play_script)
 
 
 def test_term_is_not_passed_around_among_standbys_that_fit_under_the_limit():

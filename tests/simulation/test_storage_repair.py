@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, LOSSES, SPEC, TRIMS
 from runctl.etcd.store import MAX_OPERATION_COUNT, Transaction
+from runctl.frontend.cluster_clock import ClusterClock
 from runctl.log.commit import MAX_CHANGE_COUNT
 from runctl.log.reader import LogReader
 from runctl.model.extents import Extent, clip_extents, list_extent_ranges
@@ -340,6 +341,24 @@ async def declare_extents_lost(cluster, extent):
     assert loss.end_tick >= extent.end_tick and not read_parts(cluster, extent)
 
 
+def test_declaration_without_a_trusted_clock_gives_up_no_tick_that_the_ring_holds(monkeypatch):
+    async def play_script(cluster, operator, _extent):
+        monkeypatch.setattr(ClusterClock, "get_passed_tick", lambda *_: None)
+        extent = await fetch_last_extent(operator)
+        for node in [*list_nodes(extent), *cluster.list_names(NodeKind.READOUT)]:
+            cluster.kill_node(node)
+        update_directives(cluster, lost_nodes=tuple(list_nodes(extent)))
+        for _ in range(round(20 * cluster.spec.ring_depth_s)):
+            await asyncio.sleep(0.1)
+            assert all(loss.end_tick <= cluster.get_oldest_tick() for loss in read_values(cluster, LOSSES))
+        assert {loss.reason for loss in read_values(cluster, LOSSES)} == {GapReason.STORAGE_LOST}
+        for node in cluster.list_names(NodeKind.READOUT):
+            cluster.start_node(node)
+        monkeypatch.undo()
+
+    run_storage_script(play_script)
+
+
 @pytest.mark.parametrize("change_extents", [repair_extents, declare_extents_lost])
 def test_more_extents_change_than_one_transaction_holds(change_extents, monkeypatch):
     async def play_script(cluster, _operator, extent):
@@ -347,7 +366,7 @@ def test_more_extents_change_than_one_transaction_holds(change_extents, monkeypa
         extent = remove_duplicated_tail(cluster, extent)
         await asyncio.sleep(cluster.spec.ring_depth_s)
         monkeypatch.setattr("runctl.etcd.store.MAX_OPERATION_COUNT", MAX_OPERATION_COUNT // LIMIT_DIVISOR)
-        for module in ("runctl.log.commit", "runctl.controller.cell.storage.inventory"):
+        for module in ("runctl.log.commit", "runctl.slot_control.storage.inventory"):
             monkeypatch.setattr(f"{module}.MAX_CHANGE_COUNT", MAX_CHANGE_COUNT // LIMIT_DIVISOR)
         await change_extents(cluster, extent)
 

@@ -8,19 +8,19 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from runctl.controller.cell.slots.fences import FenceSender
 from runctl.controller.daemon import create_controller
-from runctl.controller.rollback_detector import ObservedState
 from runctl.etcd.keys import CELL_RECOVERIES, EXTENTS, LOSSES, RECOVERY, SLOTS
 from runctl.etcd.store import MAX_OPERATION_COUNT, Snapshot, Transaction
 from runctl.model.control import RunState
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import NodeKind, Stream
-from runctl.model.leases import WriterRole
+from runctl.model.leases import SKIPPED_EPOCH_COUNT, WriterRole
 from runctl.model.ticks import to_ticks
 from runctl.protocol.runs import GetLogProgress
+from runctl.recovery.rollback_detector import ObservedState
 from runctl.runs.dumps import build_alert, record_alert
 from runctl.runs.tables import DUMPS, REBUILD, RUNS
+from runctl.slot_control.logs.fences import FenceSender
 from tests.simulation import scenario
 from tests.simulation.commands import Operator
 from tests.simulation.health_checks import run_health_script
@@ -125,7 +125,7 @@ async def play_delayed_fence(cluster, oracle, _faults, _is_tolerated):
     with patch.object(FenceSender, "_fence_node", fence_node_later):
         roll_back_store(cluster, oracle, snapshot)
         async with asyncio.timeout(scenario.SETTLE_TIMEOUT_S):
-            while min(read_epochs(cluster)) < max(epochs) + 100:
+            while min(read_epochs(cluster)) < max(epochs) + SKIPPED_EPOCH_COUNT // 10:
                 await asyncio.sleep(0.1)
         assert await collect_fence_flags() == {True}
         is_fence_allowed.set()

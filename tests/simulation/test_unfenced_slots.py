@@ -4,12 +4,12 @@ import asyncio
 from contextlib import contextmanager
 from unittest.mock import patch
 
-from runctl.controller.cell.slots.fences import FenceSender
-from runctl.controller.servers.membership import Membership
 from runctl.model.leases import WriterRole
 from runctl.model.timing import DISK_CALL_TIMEOUT_S
 from runctl.protocol.queries import GetHealth
 from runctl.protocol.storage import Fence
+from runctl.reconciliation.servers.membership import Membership
+from runctl.slot_control.logs.fences import FenceSender
 from runctl.transport.errors import TransportError
 from tests.simulation import faults
 from tests.simulation.scenario import run_script

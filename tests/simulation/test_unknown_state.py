@@ -7,7 +7,6 @@ from functools import partial
 
 import pytest
 
-from runctl.controller.cell.slots.fences import FenceSender
 from runctl.etcd.keys import EVENTS, LOSSES
 from runctl.etcd.shift_tables import SAMPLES
 from runctl.model.identifiers import NodeKind
@@ -17,10 +16,13 @@ from runctl.protocol.queries import GetHealth, GetServers, GetSlots
 from runctl.protocol.runs import GetLogProgress
 from runctl.runs.accounting import CaptureSnapshot
 from runctl.runs.tables import CONTROL
+from runctl.slot_control.logs.fences import FenceSender
 from runctl.transport.errors import TransportError
-from tests.simulation.faults import cut_links, get_host, lose_all_power, pause_nodes
-from tests.simulation.health_checks import read_alarms, run_health_script
+from tests.simulation.faults import cut_links, get_host, lose_all_power, pause_nodes, restart_nodes
+from tests.simulation.health_checks import read_alarms, run_health_script, sample_health
+from tests.simulation.rack_scenario import use_six_roomy_racks
 from tests.simulation.scenario import hold_fault
+from tests.simulation.test_lease_succession import cut_store
 
 # Most of such a run is saved but not committed.
 RUN_AGE_S = 35
@@ -181,6 +183,49 @@ def test_hole_that_only_a_late_fence_can_fill_is_unknown_and_not_pending(monkeyp
         assert (await record_fault(cluster, operator, lose_power_and_delay_fences, 4)).reverted_gaps == []
 
     run_health_script(play_script)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("outage", [cut_store, restart_controllers_before_their_link_returns])
+def test_replacement_of_resumed_leases_shows_no_overrun(outage, seed):
+    """Until the fence, a slot's new writers count their lag from the ticks that were saved just before the restart."""
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        for _ in outage(cluster):
+            await asyncio.sleep(1)
+            restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
+            await asyncio.sleep(15)
+        recorder = ReplyRecorder(cluster, operator)
+        with recorder.record_replies():
+            samples = await sample_health(cluster, operator, 8)
+        assert not cluster.read_table(LOSSES)
+        assert recorder.headrooms_s[-1] > 9
+        headrooms_s = [*recorder.headrooms_s, *list_stored_headrooms(cluster)]
+        assert min(headroom_s for headroom_s in headrooms_s if headroom_s is not None) > 8
+        assert not [each.cause for sample in samples for each in sample.conditions if "overrun" in each.cause]
+
+    run_health_script(play_script, seed, edit_spec=use_six_roomy_racks)
+
+
+def test_slots_that_resumed_writers_save_show_no_shortage_when_etcd_returns():
+    """The controller plans before all restarted writers have connected, and etcd commits that plan 15 s later."""
+
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(1)
+        for _ in cut_store(cluster):
+            await asyncio.sleep(1)
+            restart_nodes(cluster, cluster.list_names(NodeKind.READOUT))
+            await asyncio.sleep(15)
+        samples = await sample_health(cluster, operator, 2)
+        assert not cluster.read_table(LOSSES)
+        causes = [each.cause for sample in samples for each in sample.conditions if each.key == "slots_no_capacity"]
+        assert not causes, "slots that are being saved are shown without capacity"
+
+    for seed in (2, 4, 7):
+        run_health_script(play_script, seed, edit_spec=use_six_roomy_racks)
 
 
 def test_slot_that_has_never_reported_to_a_controller_has_no_headroom():

@@ -8,16 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.agent.alerts import HeldAlerts
-from runctl.controller.run.alerts import MAX_QUERY_AGE_S
-from runctl.controller.run.processes.agents import AgentTable
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.etcd.store import Transaction
 from runctl.model.control import DeferredAction
+from runctl.model.identifiers import NodeKind
 from runctl.model.processes import RestartRecord
 from runctl.model.spec import ProcessSpec
 from runctl.model.ticks import to_ticks
+from runctl.process_control.agents import AgentTable
 from runctl.protocol.windows import DeliverWindows
+from runctl.run_control.alerts import MAX_QUERY_AGE_S
 from runctl.runs.tables import ALERTS, DUMPS, RUNS
 from tests.simulation import faults
 from tests.simulation.alert_path import get_api_servers, list_relay_nodes
@@ -128,21 +129,7 @@ def test_rollout_waits_for_an_unrecorded_alert(delayed_reports):
         run_script(play_script)
 
 
-@pytest.mark.parametrize(
-    "expects_deferral",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a stop cannot wait for an alert that no reachable agent holds",
-            ),
-        ),
-    ],
-)
-def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(delayed_reports, expects_deferral):
+def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(delayed_reports):
     """`run_script` checks that each slot has saved exactly the ticks that the run and the dump request."""
 
     async def play_script(cluster, operator):
@@ -151,7 +138,9 @@ def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(de
         agent_processes = [process for process, _ in cluster._agents.values()]
         for process in agent_processes:
             process.is_paused = True
-        await dispatcher.record_held_alerts()
+        batch, unchecked_servers = await dispatcher.fetch_held_alerts()
+        assert not batch.alerts
+        assert set(unchecked_servers) == {node.server.name for node in cluster.spec.list_nodes(NodeKind.STORAGE)}
         await operator.stop_run()
         await asyncio.sleep(0.5)
         for process in agent_processes:
@@ -161,7 +150,7 @@ def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(de
         await wait_until(lambda: not cluster.read_control().runs)
         [run], [dump] = cluster.read_table(RUNS).values(), cluster.read_table(DUMPS).values()
         assert (dump.start_tick, dump.stop_tick, run.is_settled) == (alert.start_tick, alert.stop_tick, True)
-        assert (run.stop_tick >= dump.stop_tick) == expects_deferral
+        assert run.stop_tick < dump.stop_tick
 
     run_script(play_script)
 

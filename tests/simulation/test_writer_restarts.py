@@ -7,7 +7,8 @@ from dataclasses import replace
 import pytest
 
 from runctl.model.identifiers import NodeKind
-from runctl.protocol.queries import GetSlots
+from runctl.model.ticks import MIN_TICK
+from runctl.protocol.runs import GetLogProgress
 from runctl.transport.errors import TransportError
 from tests.simulation import faults
 from tests.simulation.commands import Operator
@@ -26,7 +27,7 @@ WORK_ITEM_COST_S = 0.006
 @pytest.fixture(autouse=True)
 def reserve_no_epochs(monkeypatch):
     """The restarted writers then depend on the controller, as they do when they have used all their epochs."""
-    monkeypatch.setattr("runctl.controller.cell.slots.grants.SUCCESSOR_EPOCH_COUNT", 0)
+    monkeypatch.setattr("runctl.slot_control.placement.grants.SUCCESSOR_EPOCH_COUNT", 0)
 
 
 async def restart_writers_under_a_busy_controller(world):
@@ -57,11 +58,11 @@ def test_busy_controller_places_the_slot_with_the_oldest_ticks_in_time():
 
 
 async def restart_writers_while_a_client_polls(world):
-    """Each slot of a query costs as much as a lease here."""
+    """Each log of a query costs as much as a lease here."""
     operator, restart = Operator(world), asyncio.create_task(restart_writers_under_a_busy_controller(world))
     while not restart.done():
         with contextlib.suppress(TransportError):
-            await operator.controller.call(GetSlots())
+            await operator.controller.cells.call_all_cells(GetLogProgress(MIN_TICK))
         await asyncio.sleep(0.01)
     await restart
 

@@ -1,36 +1,47 @@
-"""A cluster of the real controller, readout and storage daemons on a simulated network, store and disks."""
+"""A cluster of the real controller, readout, storage and archiver daemons on a simulated network, store and disks."""
 
 import asyncio
+import dataclasses
 import itertools
 import struct
 from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
-from unittest.mock import patch
 
 from crc32c import crc32c
 from msgspec.structs import replace
 
+from runctl.archive.daemon import serve_archive
 from runctl.controller.daemon import create_controller
-from runctl.controller.rollback_detector import ObservedState
 from runctl.etcd.keys import CELL_TERMS, SLOTS, SPEC, TERM
 from runctl.etcd.store import Transaction
 from runctl.model.cells import CellSpec
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import FRONTEND_STREAMS, Address, NodeKind, Stream
 from runctl.model.slot_ranges import compress_slots
-from runctl.model.spec import FIRST_CELL, ClusterSpec, DumpSpec, PartitionSpec, ServerSpec, SlotSpec, list_server_nodes
+from runctl.model.spec import (
+    FIRST_CELL,
+    ArchiveSpec,
+    ClusterSpec,
+    DumpSpec,
+    PartitionSpec,
+    ServerSpec,
+    SlotSpec,
+    list_server_nodes,
+)
 from runctl.model.ticks import floor_to_grid, to_ticks
 from runctl.model.timing import CAPTURE_KINDS
 from runctl.node.context import NodeContext
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.readout.daemon import Readout
+from runctl.recovery.rollback_detector import ObservedState
 from runctl.runs.tables import CONTROL
 from runctl.sim.faults import build_fault
 from runctl.sim.frontend.faults import build_fault_period, build_faulty_reply, compute_faulty_tick
 from runctl.storage.daemon import StorageDaemon
 from runctl.transport.connection import Router
 from tests.simulation.agent import SimulatedAgent
+from tests.simulation.archive_disk import ArchiveDisk, virtualize_file_access
 from tests.simulation.network import Fabric, SimulatedNetwork
 from tests.simulation.store import RemoteStore
 from tests.simulation.virtual_loop import Process
@@ -99,6 +110,17 @@ def replicate_cell(spec, cell_count):
     return replace(spec, servers=tuple(servers), slots=tuple(slots), partitions=partitions, assigned_cells=tuple(cells))
 
 
+def add_archivers(spec, file_duration_s=1.0):
+    """There is one to spare. Only a longer `file_duration_s` makes a dump's first files shorter than the others."""
+    servers = [
+        ServerSpec(
+            name=f"a{index}", host=f"a{index}", site="surface", rack=f"surface{index}", roles=(NodeKind.ARCHIVER,)
+        )
+        for index in range(spec.replica_count + 1)
+    ]
+    return replace(spec, servers=(*spec.servers, *servers), archive=ArchiveSpec(file_duration_s=file_duration_s))
+
+
 def use_two_cells(spec):
     return replicate_cell(use_two_replicas(spec), 2)
 
@@ -134,6 +156,7 @@ class VirtualCluster:
         self.store.apply_transaction(Transaction({}, {SPEC.prefix: SPEC.encode(spec)}))
         self.nodes, self.disks, self.disk_latencies_s, self.frontend_fault_periods = {}, {}, {}, {}
         self.cache_files = defaultdict(MemoryCacheFile)
+        self.archive_disks = {node.name: ArchiveDisk(node.name, random) for node in spec.list_nodes(NodeKind.ARCHIVER)}
         self._add_hardware()
         # Each is called when `extend_cluster` has replaced `spec`.
         self.spec_listeners = []
@@ -151,7 +174,8 @@ class VirtualCluster:
         self._pids = itertools.count(1)
 
     def _add_hardware(self):
-        self.nodes |= {name: node for name, node in self.spec.nodes_by_name.items() if node.kind in CAPTURE_KINDS}
+        kinds = (*CAPTURE_KINDS, NodeKind.ARCHIVER)
+        self.nodes |= {name: node for name, node in self.spec.nodes_by_name.items() if node.kind in kinds}
         for name in self.list_names(NodeKind.STORAGE):
             if name not in self.disks:
                 self.disk_latencies_s[name] = 0.004
@@ -230,8 +254,7 @@ class VirtualCluster:
         period.end_tick = min(period.end_tick, self.get_present_tick())
 
     async def boot(self):
-        # An agent syncs its alerts in a thread.
-        patch("asyncio.to_thread", lambda *_: asyncio.sleep(0.004)).start()
+        virtualize_file_access(self.archive_disks)
         await self._start_hardware()
 
     async def extend_cluster(self, spec):
@@ -304,6 +327,8 @@ class VirtualCluster:
             read_cpu_time=lambda: process.cpu_time_s,
             read_wall_clock=lambda: self.spec.convert_tick_to_time(FIRST_TICK + to_ticks(self.loop.time())),
         )
+        if node.kind is NodeKind.ARCHIVER:
+            return await serve_archive(dataclasses.replace(context, directory=self.archive_disks[node.name].directory))
         if node.kind is NodeKind.CONTROLLER:
             daemon = create_controller(context, RemoteStore(self.store, self.fabric, process.host), ObservedState())
         elif node.kind is NodeKind.STORAGE:
@@ -311,7 +336,7 @@ class VirtualCluster:
         else:
             daemon = Readout(context, self.cache_files[node.name])
         self.daemons[node.name] = daemon
-        await daemon.run()
+        return await daemon.run()
 
     def _read_work_clock(self, process):
         """The work queue reads this clock after each item."""
@@ -333,4 +358,4 @@ class VirtualCluster:
             payloads = {tick: build_payload(read.slot, read.stream, tick) for tick in ticks[:16]}
             fragments = [Fragment(tick, tick + GRID_TICKS, crc32c(data), data) for tick, data in payloads.items()]
             results.append([build_data_chunk(fragments)] if fragments else [])
-        return RingData(present_tick, oldest_tick, newest_tick, results)
+        return RingData(present_tick, oldest_tick, newest_tick, results, can_cut=True)

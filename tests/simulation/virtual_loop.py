@@ -1,6 +1,7 @@
 """An event loop on virtual time, whose callbacks belong to simulated processes that can be paused or killed."""
 
 import asyncio
+import contextlib
 import contextvars
 import heapq
 import itertools
@@ -130,3 +131,8 @@ class VirtualLoop(asyncio.BaseEventLoop):
         raise AssertionError(
             f"livelock: {MAX_CALLBACKS_PER_INSTANT} callbacks ran at one instant, lastly {handle.callback}"
         )
+
+
+def run_on_virtual_time(coroutine):
+    with contextlib.closing(VirtualLoop()) as loop:
+        return loop.run_until_complete(coroutine)

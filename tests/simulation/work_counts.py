@@ -11,8 +11,8 @@ import time
 from collections import Counter
 from unittest.mock import patch
 
-from runctl.controller.cell.slots import logs
 from runctl.etcd.keys import EXTENTS, SLOTS
+from runctl.slot_control.logs import reconciler as logs
 from tests.simulation import faults, scenario
 from tests.simulation.commands import Operator
 from tests.simulation.network import SimulatedConnection
@@ -92,7 +92,7 @@ async def play_events(cluster, oracle, *_):
         await asyncio.sleep(4)
 
 
-def count_work(slot_count):
+def count_work(slot_count, play_script=play_events, edit_spec=lambda spec: spec):
     """Return the counts by event and kind of work, on three readout processes and four storage nodes."""
 
     class CountsOnly:
@@ -102,8 +102,8 @@ def count_work(slot_count):
     result = scenario.run_seed(
         1,
         is_tolerated=True,
-        mutate=patch.multiple(scenario, play_and_check_properties=play_events, Oracle=CountsOnly).start,
-        edit_spec=lambda spec: scale_spec(use_two_replicas(spec), slot_count, slot_count),
+        mutate=patch.multiple(scenario, play_and_check_properties=play_script, Oracle=CountsOnly).start,
+        edit_spec=lambda spec: edit_spec(scale_spec(use_two_replicas(spec), slot_count, slot_count)),
     )
     assert not result.failure, result.failure
     return result.counts

@@ -31,8 +31,9 @@ from runctl.transport.tcp import TcpNetwork
 CONTROLLER_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.CONTROLLER])
 CELL_CONTROLLER_ADDRESS = Address("s1.invalid", 7400 + CELL_PORT_OFFSET)
 AGENT_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.AGENT])
+ARCHIVER_ADDRESS = Address("s1.invalid", 7400 + PORT_OFFSETS[NodeKind.ARCHIVER])
 FRONTEND_ADDRESS = Address("frontend.invalid", 7300)
-SCRIPTED_ADDRESSES = (CONTROLLER_ADDRESS, CELL_CONTROLLER_ADDRESS, AGENT_ADDRESS, FRONTEND_ADDRESS)
+SCRIPTED_ADDRESSES = (CONTROLLER_ADDRESS, CELL_CONTROLLER_ADDRESS, AGENT_ADDRESS, ARCHIVER_ADDRESS, FRONTEND_ADDRESS)
 CONFIG_TEXT = """\
 name: test
 sites:
@@ -64,7 +65,7 @@ processes:
 
 
 class _ScriptedNetwork(TcpNetwork):
-    """Connects the addresses of both controllers, an agent and the front-end to the scripted peer, and no other."""
+    """Connects the addresses of both controllers, an agent, an archiver and the front-end to the scripted peer."""
 
     peer_address = None
 
@@ -85,6 +86,7 @@ class ApiHarness:
         self.expert_token = read_expert_token(self.credentials_directory)
         self.conditions = []
         self.followers = []
+        self.cell_controllers = []
         self.health_request_count = 0
         self.router = Router()
         self.router.add(GetLeadership, lambda *_: None)
@@ -92,7 +94,7 @@ class ApiHarness:
         self.marks = HighWaterMarks()
         self.router.add(GetMarks, lambda *_: MarksReport(self.marks))
         self.frontend_error_ticks = 0
-        self.router.add(ReadRings, lambda *_: RingData(self._get_present_tick() + self.frontend_error_ticks, 0, 0, []))
+        self.router.add(ReadRings, self._report_clock)
         # The slots whose writers confirm a window.
         self.held_slots = list(self.spec.slots_by_id)
         self.router.add(DeliverWindows, lambda _, request: DeliveryReceipt(request.alert, self.held_slots))
@@ -185,6 +187,9 @@ class ApiHarness:
     def _get_present_tick(self):
         return to_ticks(1.8e9 + self._loop.time())
 
+    def _report_clock(self, *_):
+        return RingData(self._get_present_tick() + self.frontend_error_ticks, 0, 0, [], can_cut=True)
+
     def _report_health(self, *_):
         self.health_request_count += 1
         return HealthReport(
@@ -198,6 +203,7 @@ class ApiHarness:
             min_ring_headroom_s=9.875,
             stale_write_count=3,
             followers=self.followers,
+            cell_controllers=self.cell_controllers,
         )
 
 

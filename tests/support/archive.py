@@ -6,6 +6,7 @@ from collections import defaultdict
 import h5py
 from crc32c import crc32c
 
+from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.archive.tables import convert_chunks
 from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import NodeKind, Stream
@@ -66,3 +67,14 @@ def wait_until_archived(cluster, stop_tick, **selection):
         return is_complete and all(len(file.copies) == cluster.spec.replica_count for file in files) and files
 
     return wait_until(list_complete_files, 60)
+
+
+def write_export(path, start_tick, stop_tick, blocks):
+    writer = Hdf5Writer(path)
+    for block in blocks:
+        writer.append_block(block)
+    for log_id in {(block.slot, block.stream) for block in blocks}:
+        writer.finish_log(*log_id)
+    writer.set_attributes({"start_tick": start_tick, "stop_tick": stop_tick})
+    writer.close()
+    return path

@@ -21,6 +21,8 @@ CHROMIUM_ARGUMENTS = [
 
 requires_chromium = pytest.mark.skipif(CHROMIUM_PATH is None, reason="the console tests need `chromium` on PATH")
 
+requires_certutil = pytest.mark.skipif(not shutil.which("certutil"), reason="importing a certificate needs `certutil`")
+
 
 @contextmanager
 def launch_chromium():

@@ -6,11 +6,10 @@ import pytest
 
 from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
 from runctl.sim.cluster import SimulatedCluster
-from runctl.sim.diagnostics import save_logs
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.profiles import build_profile
 
-_running_clusters = []
+running_clusters = []
 
 
 @contextmanager
@@ -24,8 +23,8 @@ def open_cluster_factory(tmp_path_factory):
             environment = {TRACE_DIRECTORY_VARIABLE: str(layout.logs_directory), **options.pop("environment", {})}
             cluster = SimulatedCluster.start(layout.directory, config, environment=environment, **options)
             stack.push(cluster)
-            _running_clusters.append(cluster)
-            stack.callback(_running_clusters.remove, cluster)
+            running_clusters.append(cluster)
+            stack.callback(running_clusters.remove, cluster)
             return cluster
 
         yield start_cluster
@@ -47,13 +46,3 @@ def start_module_cluster(tmp_path_factory):
 def cluster(start_cluster):
     """A new, healthy `small` cluster."""
     return start_cluster()
-
-
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport():
-    report = yield
-    if report.failed:
-        for running_cluster in _running_clusters:
-            if running_cluster.layout.record_path.exists():
-                report.sections.append(("cluster logs", f"saved in {save_logs(running_cluster)}"))
-    return report

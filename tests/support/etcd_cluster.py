@@ -17,10 +17,10 @@ import psutil
 import uvloop
 
 from runctl.etcd.client import open_store
-from runctl.etcd.daemon import run_member
 from runctl.etcd.members import fetch_member_reports
-from runctl.etcd.process import DATA_DIRECTORY, PID_FILE, EtcdSettings
 from runctl.etcd.store import Outcome, Transaction
+from runctl.etcd_supervisor.daemon import run_member
+from runctl.etcd_supervisor.process import DATA_DIRECTORY, PID_FILE, EtcdSettings
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.node.context import NodeContext

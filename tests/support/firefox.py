@@ -14,8 +14,11 @@ from tests.support.waiting import wait_until
 
 FIREFOX_PATH = shutil.which("firefox-esr") or shutil.which("firefox")
 TIMEOUT_S = 30
-# The equivalent of allowing notifications.
-PREFERENCES = 'user_pref("permissions.default.desktop-notification", 1);\n'
+# The equivalent of allowing notifications, and two names for loopback.
+PREFERENCES = """
+user_pref("permissions.default.desktop-notification", 1);
+user_pref("network.dns.localDomains", "s1.invalid,other.invalid");
+"""
 
 requires_firefox = pytest.mark.skipif(FIREFOX_PATH is None, reason="this test needs `firefox-esr` or `firefox` on PATH")
 
@@ -29,10 +32,14 @@ class FirefoxTab:
         self._context = None
         self.script_errors = []
 
-    async def open_url(self, url):
-        await self._send_command("session.new", capabilities={"alwaysMatch": {"acceptInsecureCerts": True}})
+    async def open_url(self, url, ignores_certificate_errors):
+        capabilities = {"alwaysMatch": {"acceptInsecureCerts": ignores_certificate_errors}}
+        await self._send_command("session.new", capabilities=capabilities)
         await self._send_command("session.subscribe", events=["log.entryAdded"])
         self._context = await self.open_other_tab()
+        await self.navigate(url)
+
+    async def navigate(self, url):
         await self._send_command("browsingContext.navigate", context=self._context, url=url, wait="complete")
 
     async def open_other_tab(self):
@@ -79,10 +86,13 @@ class FirefoxTab:
 
 
 @asynccontextmanager
-async def open_firefox(url, profile_directory):
-    """Yield a tab at `url`. A script error fails."""
+async def open_firefox(url, profile_directory, authority_path=None):
+    """Yield a tab at `url`. A script error fails. Without `authority_path`, every certificate is accepted."""
     profile_directory.mkdir()
     (profile_directory / "user.js").write_text(PREFERENCES)
+    if authority_path:
+        for arguments in (["-N", "--empty-password"], ["-A", "-n", "runctl", "-t", "C,,", "-i", authority_path]):
+            subprocess.run(["certutil", "-d", f"sql:{profile_directory}", *arguments], check=True)
     address_path = profile_directory / "WebDriverBiDiServer.json"
     command = [FIREFOX_PATH, "--headless", "--no-remote", "--profile", profile_directory, "--remote-debugging-port=0"]
     with subprocess.Popen([*command, "about:blank"]) as process:
@@ -91,7 +101,7 @@ async def open_firefox(url, profile_directory):
             websocket_url = f"ws://127.0.0.1:{address['ws_port']}/session"
             async with aiohttp.ClientSession() as session, session.ws_connect(websocket_url) as websocket:
                 tab = FirefoxTab(websocket)
-                await tab.open_url(url)
+                await tab.open_url(url, ignores_certificate_errors=authority_path is None)
                 yield tab
         finally:
             process.terminate()

@@ -44,15 +44,6 @@ def group_gaps(rows):
     return {key: merge_ranges(ranges) for key, ranges in gaps.items()}
 
 
-def omit_loss_reasons(answer):
-    rows = [
-        (slot, stream, *ticks, "lost" if GapReason(reason).is_loss else reason)
-        for (slot, stream, reason), ranges in answer.gaps.items()
-        for ticks in ranges
-    ]
-    return answer._replace(gaps=group_gaps(rows))
-
-
 def read_listing(client, selection):
     records = client.list_runs() if selection.run else client.list_dumps()
     record = next((record for record in records if record.number == (selection.run or selection.dump)), None)
@@ -120,15 +111,13 @@ class HistoryChecker:
         for client in self._clients:
             client.close()
 
-    def record_answers(self, compares_reasons=True, **selection):
+    def record_answers(self, **selection):
         """Ask about an ended run or dump. Return False if any answer is pending."""
-
-        def ask_server(read, client):
-            answer = read(client, DataSelection(**selection))
-            return answer if compares_reasons else omit_loss_reasons(answer)
-
         functions = (read_listing, read_description, read_gaps, read_verification, read_export)
-        return all(self._record_answer(f"{read.__name__} {selection}", partial(ask_server, read)) for read in functions)
+        return all(
+            self._record_answer(f"{read.__name__} {selection}", partial(read, selection=DataSelection(**selection)))
+            for read in functions
+        )
 
     def record_open_run(self, number):
         return self._record_answer("read_open_run", partial(read_open_run, number=number))

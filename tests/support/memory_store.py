@@ -85,6 +85,9 @@ class MemoryStore:
     def list_voting_servers(self):
         return self.member_servers if self.is_available else []
 
+    async def probe_members(self):
+        """`list_voting_servers` is always current here."""
+
     async def count_voters(self):
         return len(self.member_servers)
 

@@ -4,7 +4,7 @@ import time
 
 from runctl.model.timing import derive_timing
 from runctl.sim.audit.cluster import audit_cluster
-from runctl.sim.promises import (
+from runctl.sim.bench.promises import (
     RESUME_BOUND_S,
     collect_evidence,
     finish_captures,

@@ -1,12 +1,9 @@
 """Runs the listener with a client that prints each request as a line of JSON, and takes as long as a real one."""
 
-import itertools
 import json
 import os
 import time
 from types import SimpleNamespace
-
-from confluent_kafka import KafkaError
 
 from runctl.api.schemas.dumps import AlertResult, ClockReading, Disposition
 from runctl.api.schemas.tokens import Role
@@ -35,21 +32,7 @@ class PrintingClient:
         print_request("alarm", cause)
 
 
-def reject_consumer(rejected_index):
-    """The mock broker has no SASL, so this calls the error callback of one of each connection's two consumers."""
-    create_consumer, indexes = feeds.Consumer, itertools.cycle(range(2))
-
-    def create_consumer_with_rejection(config):
-        if next(indexes) == rejected_index:
-            config["error_cb"](KafkaError(KafkaError._AUTHENTICATION, "SASL authentication error: wrong password"))
-        return create_consumer(config)
-
-    feeds.Consumer = create_consumer_with_rejection
-
-
 if __name__ == "__main__":
-    if "REJECTED_CONSUMER_INDEX" in os.environ:
-        reject_consumer(int(os.environ["REJECTED_CONSUMER_INDEX"]))
     Client.from_file = PrintingClient
     feeds._CONSUMER_CONFIG.update(json.loads(os.environ["KAFKA_CONFIG"]))
     __main__.main()

@@ -1,6 +1,7 @@
 """The alerts that an agent holds, so that a dump needs neither etcd nor a controller.
 
-Invariant: an acknowledged alert stays on disk until a controller confirms that etcd records it.
+Invariant: an acknowledged alert stays on disk until a controller confirms that etcd records it. Its window stays
+until it has expired, for a restarted writer and for a rollback of etcd, but other recorded alerts may cover it.
 """
 
 import asyncio
@@ -17,9 +18,8 @@ from runctl.model.schedule import Window
 from runctl.node.files import write_file_atomically
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Broadcast, Signal
-from runctl.protocol.runs import (
-    ReportAlerts,
-)
+from runctl.protocol.runs import AlertStatusList, ReportAlerts
+from runctl.runs.covering import select_covering, select_covering_alerts
 from runctl.transport.errors import TransportError
 
 logger = logging.getLogger(__name__)
@@ -31,6 +31,8 @@ RETRY_INTERVAL_S = 0.25
 REPORT_TIMEOUT_S = 2.0
 # A recorded alert is reported only to learn of its expiry, so a larger cluster does that less often.
 PROGRESS_INTERVALS_PER_REPORT = 8
+# This many of the latest alerts are held even if others cover them, because further copies of them are on their way.
+RECENT_ALERT_COUNT = 8
 
 
 class AlertFile(msgspec.Struct):
@@ -58,13 +60,13 @@ class HeldAlerts:
         self._link = link
         self._on_alert = on_alert
         self._on_change = on_change
-        # Called with each alert that is no longer held: it has expired, or another acceptance has replaced it.
+        # Called with each alert that is no longer held: it has expired, or other acceptances replace it.
         self.on_expiry: Callable[[Alert], None] = lambda alert: None
         self._path = directory / FILE_NAME
         self._alert_added = Signal()
         self._alerts = load_alerts(self._path)
         self._synced_alerts = list(self._alerts)
-        self._recorded_alerts: list[Alert] = []
+        self._recorded_alerts: set[Alert] = set()
         self._save_requested = Signal()
         self._saved = Broadcast()
 
@@ -93,7 +95,7 @@ class HeldAlerts:
         return list(self._alerts)
 
     def list_windows(self) -> list[Window]:
-        return [alert.build_window() for alert in self._alerts]
+        return [alert.build_window() for alert in select_covering(self._alerts)]
 
     def list_unrecorded_alerts(self) -> list[Alert]:
         return list(set(self._alerts).difference(self._recorded_alerts))
@@ -107,16 +109,22 @@ class HeldAlerts:
             if reported := self._alerts:
                 with contextlib.suppress(TransportError):
                     status = await self._link.call(ReportAlerts(reported), REPORT_TIMEOUT_S)
-                    if status.are_recorded:
-                        self._recorded_alerts = reported
+                    self._apply_status(reported, status)
+                    if not status.unrecorded:
                         timeout_s = PROGRESS_INTERVALS_PER_REPORT * self._link.timing.progress_interval_s
-                    if expired := set(status.expired):
-                        self._alerts = [alert for alert in self._alerts if alert not in expired]
-                        self._on_change()
-                        self._save_requested.notify()
-                        for alert in expired:
-                            self.on_expiry(alert)
             await self._alert_added.wait(timeout_s)
+
+    def _apply_status(self, reported: list[Alert], status: AlertStatusList) -> None:
+        self._recorded_alerts = set(reported).difference(status.unrecorded)
+        open_alerts = self._recorded_alerts.difference(status.expired)
+        covered_alerts = open_alerts.difference(select_covering_alerts(open_alerts), self._alerts[-RECENT_ALERT_COUNT:])
+        if removed_alerts := covered_alerts.union(status.expired):
+            self._alerts = [alert for alert in self._alerts if alert not in removed_alerts]
+            self._on_change()
+            self._save_requested.notify()
+            for alert in reported:
+                if alert in removed_alerts:
+                    self.on_expiry(alert)
 
     async def _save_alerts(self) -> None:
         while True:

@@ -34,5 +34,8 @@ class CpuCounter:
         if self._descriptor < 0:
             raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number))
 
+    def close(self) -> None:
+        os.close(self._descriptor)
+
     def read_cpu_time(self) -> float:
         return float(_COUNT.unpack(os.read(self._descriptor, _COUNT.size))[0] / 1e9)

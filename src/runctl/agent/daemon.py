@@ -17,6 +17,7 @@ from runctl.agent.dumps import DumpTracker
 from runctl.agent.environment import build_client_config, build_environment
 from runctl.agent.failure_log import FailureLog
 from runctl.agent.fork_server import ForkServer
+from runctl.agent.installed_release import ReleaseChecker
 from runctl.agent.launcher import CLIENT_CONFIG_FILE, AgentSettings
 from runctl.agent.loss_records import LossRecords
 from runctl.agent.monitor_protocol import ActiveDump, Launch, ProcessIdentity, list_socket_addresses
@@ -25,7 +26,7 @@ from runctl.agent.ports import PortAllocator
 from runctl.agent.reboot import RebootCommand
 from runctl.agent.replica_endpoints import keep_endpoints_current
 from runctl.agent.spec_gossip import adopt_peer_spec
-from runctl.agent.startup import StartupError, check_cluster_identity, find_port_conflicts
+from runctl.agent.startup import StartupError, check_cluster_identity, describe_loopback_hosts, find_port_conflicts
 from runctl.agent.supervised_process import SupervisionContext
 from runctl.agent.supervisor import Supervisor, discover_processes
 from runctl.agent.windows import WindowRelay
@@ -33,10 +34,12 @@ from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
 from runctl.model.spec import DATA_KINDS, FIRST_CELL, ClusterSpec, NodeSpec
 from runctl.node.context import NodeContext
-from runctl.node.link import SPEC_POLL_INTERVAL_S, ControllerLink
+from runctl.node.directories import delete_directories, get_ring_directory, list_ring_directories
+from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.credentials import CheckCredentials
+from runctl.protocol.history import GetHistory, History
 from runctl.protocol.membership import HighWaterMarks, NodeExit, ScheduleUpdate, SyncRunState
 from runctl.protocol.processes import (
     FailuresRecorded,
@@ -57,6 +60,7 @@ from runctl.protocol.processes import (
     SpecVersion,
     UnfinishedRollouts,
 )
+from runctl.protocol.releases import GetInstalledRelease
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.peers import PeerPool
@@ -69,7 +73,9 @@ RETRY_INTERVAL_S = 0.5
 POLLED_PEER_COUNT = 2
 MIN_CACHE_WRITE_DELAY_S = 0.25
 # Of all agents together, after a transition. Their writes are spread over at least one second.
-CACHE_WRITES_PER_S = 150
+CACHE_WRITES_PER_S = 50
+# The controller knows the steps that it has sent. Most end within this time, and then need one report instead of two.
+BEGUN_STEP_REPORT_DELAY_S = 0.05
 
 
 def choose_cache_write_delay(spec: ClusterSpec, server_name: str) -> float:
@@ -77,6 +83,15 @@ def choose_cache_write_delay(spec: ClusterSpec, server_name: str) -> float:
     if any(node.server.name == server_name for node in spec.list_controllers()):
         return 0.0
     return random.uniform(MIN_CACHE_WRITE_DELAY_S, max(1.0, len(spec.servers) / CACHE_WRITES_PER_S))
+
+
+def has_only_begun_steps(old: ProcessReport | None, new: ProcessReport) -> bool:
+    """Return whether `new` differs from `old`, but only in the transitions that are in flight."""
+
+    def omit_steps(report: ProcessReport) -> ProcessReport:
+        return replace(report, processes=[replace(status, next_run_state=None) for status in report.processes])
+
+    return old is not None and old != new and omit_steps(old) == omit_steps(new)
 
 
 def build_daemon_identity(spec: ClusterSpec, node: NodeSpec) -> ProcessIdentity:
@@ -95,7 +110,7 @@ class Agent:
         self._spec_version: SpecVersion | None = None
         self._sent_report: ProcessReport | None = None
         self._dumps = DumpTracker()
-        self._failure_log = FailureLog()
+        self._failure_log, self._start_time = FailureLog(), time.monotonic()
         self._credentials = CredentialsChecker(context, lambda: self._supervisor.processes.values())
         self._ports = PortAllocator(context.node.server.host)
         self._reboot_command = RebootCommand(context.node.server, get_output_path(settings.server_directory, "reboot"))
@@ -119,6 +134,7 @@ class Agent:
         self._link.marks = cache.record.marks
         self._link.run_state_cache = cache.record.run_state_cache
         self._link.on_leadership = self._accept_leadership
+        self._link.on_marks = cache.set_marks
         self._link.on_schedule = self._accept_schedule
         self._relay = WindowRelay(context, self._link, lambda: cache.spec, self._observe_alert)
         self._relay.on_present_tick = lambda tick: self._dumps.observe_clock(tick, time.monotonic())
@@ -133,8 +149,10 @@ class Agent:
         self._replicas = [status.identity for status in adopted if status.identity.replica]
         router = Router()
         router.add(ReadOutput, self._read_output)
+        router.add(GetHistory, self._get_history)
         router.add(GetCachedSpec, self._get_cached_spec)
         router.add(CheckCredentials, self._credentials.check_credentials)
+        router.add(GetInstalledRelease, ReleaseChecker(self._settings.program).get_release)
         self._relay.add_handlers(router)
         LossRecords(self._settings.server_directory).add_handlers(router)
         self._handle_signals()
@@ -174,7 +192,10 @@ class Agent:
     async def _check_startup(self, is_restart: bool) -> None:
         """Only a new agent gives up because of a daemon's port. Any other must stay, to fetch a corrected spec."""
         node, is_new = self._context.node, not is_restart and not self._cache.record.marks.term
-        if conflicts := find_port_conflicts(self._cache.spec.list_daemons(node.server) if is_new else [node]):
+        nodes = self._cache.spec.list_daemons(node.server) if is_new else [node]
+        if not is_restart and (cause := describe_loopback_hosts(self._cache.spec, nodes)):
+            raise StartupError(cause)
+        if conflicts := find_port_conflicts(nodes):
             raise StartupError(f"{'; '.join(conflicts)}; free the port, or change the server's host or base_port")
         if is_new:
             await check_cluster_identity(self._context)
@@ -229,6 +250,7 @@ class Agent:
         self._cache.set_run_state_cache(self._link.run_state_cache)
         self._dumps.observe_schedule(update.schedule, update.present_tick, time.monotonic())
         self._supervisor.announce_dump()
+        self._relay.relay_stops(update)
 
     def _adopt_dump(self, monitor_dumps: list[ActiveDump]) -> None:
         """Without the control plane nothing repeats an alert, and a process that restarts must be told of it again."""
@@ -273,6 +295,11 @@ class Agent:
             return RebootCommandStatus("")
         return RebootCommandStatus(self._reboot_command.run_once(self._cache.spec.reboot_command, request.start_time))
 
+    def _get_history(self, _: Connection, request: GetHistory) -> History:
+        now = time.monotonic()
+        exits = [item for item in self._failure_log.exits if now - item.time <= request.max_age_s]
+        return History(now, self._start_time, exits=exits)
+
     async def _read_output(self, _: Connection, request: ReadOutput) -> OutputPage:
         if "/" in request.name:
             raise RefusedError(f"name={request.name!r} is not a process name", "bad_input")
@@ -282,8 +309,9 @@ class Agent:
     async def _send_reports(self) -> None:
         # By name and epoch. Unlike a controller's own observation, these outlast its term.
         down_times: dict[tuple[str, int | None], float] = {}
+        is_deferred = False
         while True:
-            await self._status_changed.wait()
+            await self._status_changed.wait(BEGUN_STEP_REPORT_DELAY_S if is_deferred else None)
             self._failure_log.mark_recoveries(self._supervisor.is_working, now := time.monotonic())
             statuses = [process.get_status() for process in self._supervisor.processes.values()]
             down_keys = [(item.name, item.epoch) for item in statuses if item.state is not ProcessState.RUNNING]
@@ -293,7 +321,8 @@ class Agent:
                 list(self._failure_log.failures.values()),
                 down_times={name: down_time for (name, _), down_time in down_times.items()},
             )
-            if report != self._sent_report:
+            is_deferred = not is_deferred and has_only_begun_steps(self._sent_report, report)
+            if report != self._sent_report and not is_deferred:
                 self._sent_report = report
                 self._link.send(replace(report, send_time=now))
 
@@ -306,6 +335,18 @@ class Agent:
 
     def _declare_processes(self) -> None:
         self._supervisor.declare_processes(self._list_declared_daemons() + self._replicas)
+        self._release_rings()
+
+    def _release_rings(self) -> None:
+        """A front-end's rings outlive its process, and are freed once the configuration has no use for them."""
+        directory = self._settings.server_directory
+        if paths := list_ring_directories(directory):
+            processes = [
+                *self._cache.spec.processes,
+                *(item.replica.process for item in self._replicas if item.replica),
+            ]
+            if paths := paths.difference(get_ring_directory(directory, process.name) for process in processes):
+                asyncio.get_running_loop().run_in_executor(None, delete_directories, paths)
 
     async def _follow_spec(self) -> None:
         initial_address = self._find_declared_address()
@@ -325,12 +366,11 @@ class Agent:
     async def _follow_peer_specs(self) -> None:
         context = self._context
         for attempt_index in itertools.count():
-            await asyncio.sleep(SPEC_POLL_INTERVAL_S)
-            if not self._link.is_connected:
-                seed = f"{context.node.name} {attempt_index}"
-                with contextlib.closing(PeerPool(context.network)) as peers:
-                    if await adopt_peer_spec(peers, self._cache, context.node, seed, POLLED_PEER_COUNT):
-                        self._spec_changed.notify()
+            await self._link.wait_for_outage()
+            seed = f"{context.node.name} {attempt_index}"
+            with contextlib.closing(PeerPool(context.network)) as peers:
+                if await adopt_peer_spec(peers, self._cache, context.node, seed, POLLED_PEER_COUNT):
+                    self._spec_changed.notify()
 
     async def _restart_at_address(self, address: Address | None) -> None:
         """The server has left, returned or moved, so every listener and registration must be made anew."""

@@ -7,9 +7,11 @@ from pathlib import Path
 import msgspec
 
 from runctl.agent.launcher import CLIENT_CONFIG_FILE, CONTROL_FD, DUMP_FD, AgentSettings
+from runctl.model.frontend_settings import DIRECTORY_VARIABLE, KEY_VARIABLE
 from runctl.model.processes import ReplicaRecord, format_port_variable
 from runctl.model.spec import ClusterSpec
-from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, read_keys
+from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
+from runctl.node.directories import get_ring_directory
 from runctl.node.replica_tokens import build_replica_claims, sign_replica_token
 
 
@@ -30,6 +32,9 @@ def build_environment(
     }
     if process.follows_run_state:
         variables["RUNCTL_CONTROL_FD"] = str(CONTROL_FD)
+    if process.is_frontend:
+        variables[KEY_VARIABLE] = str((settings.credentials_directory / FRONTEND_KEY_FILE).absolute())
+        variables[DIRECTORY_VARIABLE] = str(get_ring_directory(settings.server_directory, process.name))
     # As in an activated virtual environment, `python3` is the interpreter that has the SDK.
     search_path = os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])
     return {"PATH": search_path, "PYTHONUNBUFFERED": "1", **process.environment, **variables}

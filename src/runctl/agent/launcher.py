@@ -34,6 +34,8 @@ class AgentSettings:
     server_directory: Path
     credentials_directory: Path
     root_directory: Path = ROOT_DIRECTORY
+    # The start of the command with which the agent executes itself again. It is empty on a simulated server.
+    program: tuple[str, ...] = ()
 
     def get_working_directory(self, replica_name: str) -> Path:
         return self.server_directory / "processes" / replica_name

@@ -3,22 +3,29 @@
 import contextlib
 import os
 import re
-import signal
 from pathlib import Path
 
 import psutil
 
 from runctl.agent.cpu_counter import CpuCounter
+from runctl.agent.throttle import Throttle
 from runctl.model.spec import LimitsSpec
 
 SAMPLE_INTERVAL_S = 0.1
 # A full scan for descendants reads every process of the server. The samples in between read only the new ones.
 TREE_SCAN_INTERVAL_S = 1.0
+# The kernel accounts CPU time in steps, so the excess can still grow at the sample after a suspension.
+_MAX_GROWTH_COUNT = 2
 
 
-def read_memory_bytes(pid: int, file_name: str, field_pattern: bytes) -> int:
-    content = Path(f"/proc/{pid}/{file_name}").read_bytes()
+def sum_memory_fields(content: bytes, field_pattern: bytes) -> int:
     return 1024 * sum(map(int, re.findall(rb"^(?:%b):\s+([0-9]+) kB" % field_pattern, content, re.MULTILINE)))
+
+
+def read_proportional_bytes(pid: int) -> int:
+    """Return the share of anonymous, shared and swapped pages. Before Linux 5.3, it includes file pages."""
+    content = Path(f"/proc/{pid}/smaps_rollup").read_bytes()
+    return sum_memory_fields(content, b"Pss_Anon|Pss_Shmem|SwapPss" if b"Pss_Anon:" in content else b"Pss|SwapPss")
 
 
 class LimitSampler:
@@ -35,7 +42,10 @@ class LimitSampler:
         if limits.cpus:
             with contextlib.suppress(OSError):
                 self._counter = CpuCounter()
-        self._is_throttled = False
+        self._throttle = Throttle()
+        # By how much the tree was over its CPU time at the previous sample, and how often that excess has grown.
+        self._excess_cpu_s = 0.0
+        self._growth_count = 0
         # The CPU time that the tree has used, and that it may have used by now.
         self._used_cpu_s = self._allowed_cpu_s = 0.0
         self._previous_time = self._scan_time = self.sample_time = now
@@ -47,10 +57,14 @@ class LimitSampler:
             self._allowed_cpu_s = min(self._allowed_cpu_s, self._used_cpu_s + cpus * SAMPLE_INTERVAL_S)
             self._allowed_cpu_s += cpus * (now - self._previous_time)
             self._used_cpu_s = max(self._used_cpu_s, self._measure_cpu_time())
-            self._set_throttled(self._used_cpu_s > self._allowed_cpu_s)
+            self._update_throttle(self._used_cpu_s - self._allowed_cpu_s)
         self._previous_time, self.sample_time = now, now + SAMPLE_INTERVAL_S
         limit = self._limits.memory_bytes
         return limit is not None and self._measure_memory(False) > limit and self._measure_memory(True) > limit
+
+    def resume_tree(self) -> None:
+        """Let the tree run until the next sample, so that it can handle a signal."""
+        self._throttle.resume_processes()
 
     def _find_descendants(self, now: float) -> None:
         if now >= self._scan_time:
@@ -65,11 +79,15 @@ class LimitSampler:
                         self._processes.append(process)
                         tree_pids.add(pid)
 
-    def _set_throttled(self, is_throttled: bool) -> None:
-        for process in self._processes if is_throttled or self._is_throttled else ():
-            with contextlib.suppress(psutil.Error):
-                process.send_signal(signal.SIGSTOP if is_throttled else signal.SIGCONT)
-        self._is_throttled = is_throttled
+    def _update_throttle(self, excess_cpu_s: float) -> None:
+        """Sleeping threads are suspended only if the excess keeps growing, as when they start brief children."""
+        if excess_cpu_s > 0:
+            self._growth_count += excess_cpu_s > self._excess_cpu_s
+            self._throttle.suspend_processes(self._processes, includes_sleeping=self._growth_count > _MAX_GROWTH_COUNT)
+        else:
+            self._growth_count = 0
+            self._throttle.resume_processes()
+        self._excess_cpu_s = excess_cpu_s
 
     def _measure_cpu_time(self) -> float:
         """Return the highest of three lower bounds.
@@ -95,8 +113,9 @@ class LimitSampler:
         for process in self._processes:
             size_bytes = 0
             with contextlib.suppress(OSError):
-                size_bytes = read_memory_bytes(process.pid, "status", b"RssAnon|RssShmem|VmSwap")
+                status = Path(f"/proc/{process.pid}/status").read_bytes()
+                size_bytes = sum_memory_fields(status, b"RssAnon|RssShmem|VmSwap")
                 if divides_shared_pages:
-                    size_bytes = min(size_bytes, read_memory_bytes(process.pid, "smaps_rollup", b"Pss|SwapPss"))
+                    size_bytes = min(size_bytes, read_proportional_bytes(process.pid))
             total_bytes += size_bytes
         return total_bytes

@@ -17,7 +17,7 @@ from runctl.agent.launcher import AgentSettings
 from runctl.agent.monitor_protocol import build_socket_address
 from runctl.agent.output import BACKUP_COUNT, MAX_FILE_BYTES, get_output_path
 from runctl.agent.spec_gossip import adopt_peer_spec
-from runctl.agent.startup import AGENT_LOCK_NAME, StartupError, find_port_conflicts
+from runctl.agent.startup import AGENT_LOCK_NAME, StartupError, describe_loopback_hosts, find_port_conflicts
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, iterate_server_nodes
 from runctl.node.directories import ROOT_DIRECTORY
@@ -43,6 +43,7 @@ def run_agent(
     server_directory: Path,
     credentials_directory: Path,
     root_directory: Path = ROOT_DIRECTORY,
+    program: tuple[str, ...] = (),
 ) -> bool:
     """Run the agent in this process, which must have no other thread, or raise StartupError.
 
@@ -53,7 +54,7 @@ def run_agent(
         raise StartupError(f"the configuration of cluster {spec.name!r} has no server {server_name!r}")
     node = next(iterate_server_nodes(spec.servers_by_name[server_name]))
     settings = AgentSettings(
-        server_name, spec, server_directory.resolve(), credentials_directory.absolute(), root_directory
+        server_name, spec, server_directory.resolve(), credentials_directory.absolute(), root_directory, program
     )
     preload_modules()
     with contextlib.closing(ForkServer(settings)) as fork_server, socket.socket(socket.AF_UNIX) as directory_lock:
@@ -71,7 +72,9 @@ async def _run_daemon(bootstrap_node: NodeSpec, settings: AgentSettings, fork_se
     if not cache.record.marks.spec_generation:
         await _fetch_applied_spec(bootstrap_node, settings, cache)
     node = cache.spec.nodes_by_name.get(bootstrap_node.name, bootstrap_node)
-    if (address := cache.record.working_address) and find_port_conflicts([node]):
+    if (address := cache.record.working_address) and (
+        find_port_conflicts([node]) or describe_loopback_hosts(cache.spec, [node])
+    ):
         # The declared address may be mistyped, and only a running agent can fetch its correction.
         node = next(iterate_server_nodes(replace(node.server, host=address.host, base_port=address.port)))
     context = build_context(node, cache.spec, settings.server_directory, settings.credentials_directory)

@@ -141,7 +141,7 @@ class Monitor:
         self._output_fd, self._child_output_fd = os.pipe()
         os.set_blocking(self._output_fd, False)
         if identity.replica:
-            if identity.replica.process.api_role == "viewer":
+            if identity.replica.process.api_role == "viewer" and not identity.replica.process.is_frontend:
                 os.nice(DECLARED_NICENESS)
             self._dump_events = self._open_channel(DUMP_FD)
             self._announce_dump(launch.dump)
@@ -213,7 +213,7 @@ class Monitor:
         os.dup2(self._child_output_fd, 1)
         os.dup2(self._child_output_fd, 2)
         _install_descriptors(self._child_sockets)
-        if launch.identity.replica:
+        if launch.identity.replica and not launch.identity.replica.process.is_frontend:
             process_tree.maximize_oom_score()
         run_process(settings, launch)
 
@@ -335,8 +335,10 @@ class Monitor:
             os.setpgid(self._status.pid, self._status.pid)
         for signal_number in (signal.SIGTERM, signal.SIGCONT):
             process_tree.signal_group(self._status.pid, signal_number)
+        if self._sampler:
+            self._sampler.resume_tree()
         self._log_event(f"is being terminated: {failure or 'requested by the agent'}")
 
     def _log_event(self, text: str) -> None:
-        line = f"{time.strftime('%Y-%m-%d %H:%M:%S')} runctl: {self._status.identity.name} {text}\n"
+        line = f"{time.strftime('%Y-%m-%d %H:%M:%S', time.gmtime())} runctl: {self._status.identity.name} {text}\n"
         append_output(self._output_path, line.encode())

@@ -15,14 +15,20 @@ from runctl.node.files import write_file_atomically
 logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 2.0
+# While the endpoints stay the same, the interval doubles up to this many times CHECK_INTERVAL_S.
+MAX_INTERVAL_FACTOR = 32
 
 
 async def keep_endpoints_current(list_paths: Callable[[], list[Path]], list_endpoints: Callable[[], list[str]]) -> None:
     """The check repeats, because a write can fail, and a launch in progress can still write the old endpoints."""
+    endpoints, unchanged_count = list_endpoints(), 0
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
-        if paths := list_paths():
-            await asyncio.to_thread(_update_files, paths, list_endpoints())
+        previous_endpoints, endpoints = endpoints, list_endpoints()
+        unchanged_count = unchanged_count + 1 if endpoints == previous_endpoints else 1
+        is_due = unchanged_count.bit_count() == 1 or unchanged_count % MAX_INTERVAL_FACTOR == 0
+        if is_due and (paths := list_paths()):
+            await asyncio.to_thread(_update_files, paths, endpoints)
 
 
 def _update_files(paths: list[Path], endpoints: list[str]) -> None:

@@ -11,7 +11,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from runctl import __version__
 from runctl.agent.checks import CheckRunner
 from runctl.agent.fork_server import ForkServer
 from runctl.agent.launcher import AgentSettings, prepare_working_directory
@@ -277,8 +276,7 @@ class SupervisedProcess:
 
     def _set_ready(self, is_ready: bool) -> None:
         self._is_ready = is_ready
-        # A monitor of an earlier release would exit on this command.
-        if self._monitor and self._status and self._status.software_version == __version__:
+        if self._monitor:
             self._monitor.send_command(SetReady(is_ready))
         self._send_desired_state()
         self._context.report_change()

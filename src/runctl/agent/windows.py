@@ -1,18 +1,28 @@
-"""The agent's part of the direct path: it passes alerts and schedules from the API servers to its readout processes."""
+"""The agent's part of the direct path: it passes alerts, proposals and schedules on to its readout processes."""
 
 import asyncio
 from collections.abc import Callable
 
 from runctl.agent.alerts import HeldAlerts
 from runctl.model.control import Alert
-from runctl.model.identifiers import Address, NodeKind
+from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.schedule import Proposal, Window
 from runctl.model.spec import ClusterSpec, iterate_server_nodes
-from runctl.model.ticks import Tick
+from runctl.model.ticks import MAX_TICK, Tick
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Signal
+from runctl.protocol.membership import GetMarks, GetRunStateCache, MarksReport, RunStateCacheReport, ScheduleUpdate
 from runctl.protocol.runs import GetUnrecordedAlerts, SetKeepalive, UnrecordedAlerts
-from runctl.protocol.windows import DeliverWindows, DeliveryReceipt, HeldSlots, SetWindows
+from runctl.protocol.windows import (
+    DeliverWindows,
+    DeliveryReceipt,
+    HeldSlots,
+    ProposeWindows,
+    SetWindows,
+    WithdrawProposals,
+)
+from runctl.runs.proposals import HeldProposals
 from runctl.transport.connection import Connection, Router
 from runctl.transport.peers import PeerPool
 
@@ -44,16 +54,29 @@ class WindowRelay:
         self._has_unsent_change = False
         # The highest schedule version that every readout process has acknowledged.
         self._relayed_version = 0
+        self._open_windows: set[Window] = set()
+        self._proposals = HeldProposals()
+        link.add(ProposeWindows, lambda _, message: self._add_proposal(message.proposal))
 
     def add_handlers(self, router: Router) -> None:
         router.add(DeliverWindows, self._accept_windows)
         router.add(GetUnrecordedAlerts, lambda *_: UnrecordedAlerts(self.alerts.list_unrecorded_alerts()))
+        router.add(GetMarks, lambda *_: MarksReport(self._link.marks))
+        router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self._link.run_state_cache))
+        router.add(WithdrawProposals, lambda _, message: self._link.send(message))
         router.add(SetKeepalive, _set_keepalive)
 
     def notify(self) -> None:
         """Send the windows and the schedule now, because a readout process has started."""
         self._relayed_version = 0
         self._request_send()
+
+    def relay_stops(self, update: ScheduleUpdate) -> None:
+        """A stop waits for the writers, and the run controller's update arrives before that of a busy cell."""
+        open_windows = {window for window in update.schedule.windows if window.stop_tick == MAX_TICK}
+        if self._open_windows - open_windows:
+            self._request_send()
+        self._open_windows = open_windows
 
     async def run(self) -> None:
         try:
@@ -67,7 +90,15 @@ class WindowRelay:
         self._has_unsent_change = True
         self._send_requested.notify()
 
+    def _add_proposal(self, proposal: Proposal) -> None:
+        if self._proposals.add_proposals([proposal]):
+            self._request_send()
+
     async def _accept_windows(self, _: Connection, request: DeliverWindows) -> DeliveryReceipt:
+        if request.proposal:
+            self._add_proposal(request.proposal)
+        if request.expiring_alert:
+            await self._call_readouts(alert=request.expiring_alert)
         if request.alert and request.present_tick is not None:
             self.on_present_tick(request.present_tick)
         alert = self.alerts.add_alert(request.alert) if request.alert else None
@@ -80,26 +111,30 @@ class WindowRelay:
             return DeliveryReceipt(alert)
         # Capture starts before the sync, so that a slow or full disk costs none of the look-back.
         replies, is_synced = await asyncio.gather(
-            self._call_readouts(needs_confirmation=True, alert=alert),
+            self._call_readouts(needs_confirmation=True, alert=alert, slots=request.slots),
             self.alerts.wait_until_synced(alert, CALL_TIMEOUT_S if request.needs_sync else 0),
         )
-        if not all(isinstance(reply, HeldSlots) for reply in replies):
+        held = [reply for reply in replies if isinstance(reply, HeldSlots)]
+        if len(held) < len(replies):
             self._request_send()
-        slots = [slot for reply in replies if isinstance(reply, HeldSlots) for slot in reply.slots]
-        return DeliveryReceipt(alert, slots, is_synced)
+        slots = [slot for reply in held for slot in reply.slots]
+        return DeliveryReceipt(alert, slots, is_synced, [slot for reply in held for slot in reply.leased_slots])
 
     async def _call_readouts(
-        self, needs_confirmation: bool = False, alert: Alert | None = None
+        self, needs_confirmation: bool = False, alert: Alert | None = None, slots: list[SlotId] | None = None
     ) -> list[HeldSlots | BaseException]:
         server = self._get_spec().servers_by_name.get(self._server.name, self._server)
-        update = self._link.schedule_update
+        if update := self._link.schedule_update:
+            self._proposals.set_schedule_version(update.schedule.version)
         if update and update.schedule.version <= self._relayed_version and not needs_confirmation:
             update = None
 
         async def call_readout(address: Address) -> HeldSlots:
             connection = await self._peers.connect(address, CALL_TIMEOUT_S)
             # The list is built after the wait, so that a concurrent call cannot send an older one later.
-            request = SetWindows(self.alerts.list_windows(), update, needs_confirmation, alert)
+            request = SetWindows(
+                self.alerts.list_windows(), update, needs_confirmation, alert, self._proposals.proposals, slots
+            )
             return await connection.call(request, CALL_TIMEOUT_S)
 
         addresses = [node.address for node in iterate_server_nodes(server) if node.kind is NodeKind.READOUT]

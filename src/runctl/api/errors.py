@@ -58,6 +58,12 @@ class OutcomeUnknownError(ApiError):
     kind, status_code, exit_code = "outcome_unknown", 504, 3
 
 
+class RequestExpiredError(OutcomeUnknownError):
+    """The store may have lost the result of this request ID, so no attempt with it is applied any more."""
+
+    kind, status_code = "request_expired", 410
+
+
 class CommandFailedError(ApiError):
     """The command has ended without its full effect, and may have changed something. A repeat changes nothing more."""
 
@@ -68,7 +74,8 @@ class InternalError(ApiError):
     kind, status_code, exit_code = "internal", 500, 1
 
 
-ERRORS_BY_KIND = {error_type.kind: error_type for error_type in ApiError.__subclasses__()}
+_ERROR_TYPES: list[type[ApiError]] = [*ApiError.__subclasses__(), RequestExpiredError]
+ERRORS_BY_KIND = {error_type.kind: error_type for error_type in _ERROR_TYPES}
 
 
 @contextmanager

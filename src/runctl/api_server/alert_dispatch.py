@@ -16,20 +16,39 @@ import msgspec
 from msgspec.structs import replace
 
 from runctl.api.errors import OutcomeUnknownError
+from runctl.api_server.confirmation import Confirmation
 from runctl.api_server.context import ApiContext
 from runctl.api_server.known_alerts import KnownAlerts
 from runctl.api_server.store_guard import StoreGuard
-from runctl.api_server.window_delivery import RETRY_INTERVAL_S, Confirmation, WindowDelivery
+from runctl.api_server.window_delivery import RETRY_INTERVAL_S, WindowDelivery
+from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.store import StoreUnavailableError, Transaction, TransactionResult
 from runctl.model.control import Alert, AlertRecord, ControlRecord
+from runctl.model.directives import Directives
 from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
-from runctl.node.held_alerts import CALL_TIMEOUT_S
+from runctl.node.held_alerts import CALL_TIMEOUT_S, list_possible_holders
 from runctl.node.signals import Signal
-from runctl.protocol.runs import AlertLookup, LookUpAlert
-from runctl.runs.alert_commit import AttemptLimitError, commit_alert, commit_alerts, commit_held_alerts
-from runctl.runs.dumps import collect_required_slots, has_dump_ended, renew_acceptance, sort_acceptances
+from runctl.protocol.runs import AlertLookup, LookUpAlert, RecordAlerts
+from runctl.runs.alert_commit import (
+    MAX_BATCH_SIZE,
+    AlertBatch,
+    Committer,
+    PacedCommitter,
+    commit_alerts,
+    commit_first_alert,
+    find_old_records,
+    read_alert_batch,
+)
+from runctl.runs.dumps import (
+    build_expiring_alert,
+    collect_required_slots,
+    follows_open_dump,
+    has_dump_ended,
+    renew_acceptance,
+    sort_acceptances,
+)
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 
@@ -45,8 +64,8 @@ LOOKUP_DELAY_S = 0.05
 RECORD_TIMEOUT_S = 1.25
 # Longer than a failover, so that a slot whose writer has just failed is confirmed by its successor.
 CONFIRMATION_TIMEOUT_S = 1.5
-# An alert's attempts before it joins the batch. With two, one conflict does not make it wait for other alerts.
-UNBATCHED_ATTEMPT_COUNT = 2
+# The first applies if no run controller answers a probe, and the second while one does.
+CONTROLLER_TIMEOUT_S, MAX_CONTROLLER_TIMEOUT_S = 0.5, 5.0
 
 TokenCheck = Callable[[], Awaitable[object]]
 
@@ -64,6 +83,14 @@ class Acknowledgement(NamedTuple):
     # None until etcd records the alert.
     dump_number: DumpNumber | None
     unconfirmed_slots: list[SlotId]
+
+
+class HeldAlertQuery(NamedTuple):
+    """The alerts that a command must follow, because they were acknowledged before etcd recorded them."""
+
+    batch: AlertBatch
+    # The servers that did not answer, if they may hold further ones.
+    unchecked_servers: list[str]
 
 
 class PendingAlert:
@@ -106,7 +133,7 @@ class AlertDispatcher:
         self._delivery = context.get_service(WindowDelivery)
         self._known_alerts = KnownAlerts(context.mirror)
         self._recordings: dict[tuple[str, bool], tuple[PendingAlert, asyncio.Task[AlertRecord | None]]] = {}
-        # The admitted alerts whose unbatched attempts have failed.
+        # The admitted alerts whose first attempts have failed.
         self._retries: dict[PendingAlert, asyncio.Future[AlertRecord]] = {}
         self._retry_requested = Signal()
 
@@ -120,24 +147,26 @@ class AlertDispatcher:
                 task.cancel()
 
     async def dispatch_alert(
-        self, alert: Alert, confirm_token: TokenCheck | None = None, is_admitted: bool = False
+        self, alert: Alert, confirm_token: TokenCheck | None = None, is_admitted: bool = False, was_muted: bool = False
     ) -> Acknowledgement:
         """Return the first acceptance of the alert's ID. Raise OutcomeUnknownError if no writer confirms it.
 
         Unless `is_admitted`, raise SourceMutedError or the refusal of `confirm_token`. These checks share
-        DIRECT_PATH_DELAY_S with the recording, so they do not delay the direct path.
+        DIRECT_PATH_DELAY_S with the recording, so they do not delay the direct path. `was_muted` is the source's last
+        known state, which decides if neither etcd nor the controller answers.
         """
         loop = asyncio.get_running_loop()
         deadline = loop.time() + DIRECT_PATH_DELAY_S
+        self.capture_expiring_ticks(alert)
         provisional_alert = replace(alert, is_provisional=True)
         pending, recording = self._start_recording(provisional_alert)
         pending.request_count += 1
-        lookup = asyncio.create_task(self._look_up_alert(alert, recording))
+        lookup = asyncio.create_task(self._look_up_alert(alert, recording, was_muted))
         try:
             if is_admitted or await self._confirm_sender(alert.source, confirm_token, deadline):
                 pending.admit_alert(provisional_alert)
                 await asyncio.wait([recording], timeout=deadline - loop.time())
-            elif lookup.done() and lookup.result().is_muted:
+            elif lookup.result().is_muted if lookup.done() else was_muted:
                 raise SourceMutedError
             else:
                 pending.admit_alert(provisional_alert)
@@ -148,6 +177,13 @@ class AlertDispatcher:
             if not (pending.request_count or pending.admitted.is_set()):
                 recording.cancel()
                 self._remove_recording(alert.key, recording)
+
+    def capture_expiring_ticks(self, alert: Alert, equivalent_ids: Collection[str] = ()) -> None:
+        """Have the writers save what would leave the ring while etcd is asked whether to accept `alert`."""
+        if expiring_alert := build_expiring_alert(self._context.spec, alert):
+            candidates = (replace(alert, id=alert_id) for alert_id in (alert.id, *equivalent_ids))
+            if not any(map(self._known_alerts.find_record, candidates)):
+                self._delivery.send_expiring_alert(expiring_alert)
 
     async def _confirm_sender(self, source: str, confirm_token: TokenCheck | None, deadline: float) -> bool:
         """Return False if etcd has not answered by the loop time `deadline`. A new server's mirror is empty."""
@@ -167,12 +203,14 @@ class AlertDispatcher:
                     await asyncio.sleep(RETRY_INTERVAL_S)
         return False
 
-    async def _look_up_alert(self, alert: Alert, recording: asyncio.Task[AlertRecord | None]) -> AlertLookup:
+    async def _look_up_alert(
+        self, alert: Alert, recording: asyncio.Task[AlertRecord | None], was_muted: bool
+    ) -> AlertLookup:
         """A server that is cut off from etcd would otherwise start a dump for an old ID or a muted source."""
         if not (await asyncio.wait([recording], timeout=LOOKUP_DELAY_S))[0]:
             with contextlib.suppress(TransportError):
                 return await self._context.controller.call(LookUpAlert(alert))
-        return AlertLookup(None, False)
+        return AlertLookup(None, was_muted)
 
     async def _dispatch_pending_alert(
         self, pending: PendingAlert, recording: asyncio.Task[AlertRecord | None], lookup: asyncio.Task[AlertLookup]
@@ -200,17 +238,24 @@ class AlertDispatcher:
         alerts = (pending.get_alert() for pending, _ in self._recordings.values())
         return [alert for alert in alerts if not alert.is_provisional and self._get_remaining_s(alert) > 0]
 
-    async def record_held_alerts(self) -> bool:
-        """Record the alerts that only the agents hold, and return whether there were any.
+    async def fetch_held_alerts(self) -> HeldAlertQuery:
+        """Ask the agents, and then read the control record. The caller adds the batch to its own transaction."""
+        context, mirror = self._context, self._context.mirror
+        held_alerts, silent_servers = await self._delivery.fetch_unrecorded_alerts()
+        alerts = sort_acceptances(held_alerts.union(self.list_unrecorded_alerts()))
+        old_records = await find_old_records(mirror, alerts, context.clock.get_present_tick())
+        alerts = [alert for alert in alerts if alert not in old_records]
+        if len(alerts) > MAX_BATCH_SIZE:
+            await commit_alerts(mirror, context.get_service(StoreGuard).commit_verified, context.spec, alerts)
+            alerts = []
+        absent_nodes = (mirror.get_view(DIRECTIVES).get() or Directives()).absent_nodes
+        unchecked_servers = list_possible_holders(context.spec, silent_servers, absent_nodes)
+        return HeldAlertQuery(await read_alert_batch(mirror, alerts), unchecked_servers)
 
-        A command calls this before it decides, so that it is ordered after every alert that was acknowledged earlier.
-        """
-        context = self._context
-        alerts = await self._delivery.fetch_unrecorded_alerts() | set(self.list_unrecorded_alerts())
-        commit = context.get_service(StoreGuard).commit_verified
-        present_tick = context.clock.get_present_tick()
-        await commit_held_alerts(context.mirror, commit, context.spec, sort_acceptances(alerts), present_tick)
-        return bool(alerts)
+    async def record_held_alerts(self) -> None:
+        """For a command that depends on the dumps, and whose transaction does not write the control record."""
+        context, alerts = self._context, (await self.fetch_held_alerts()).batch.alerts
+        await commit_alerts(context.mirror, context.get_service(StoreGuard).commit_verified, context.spec, alerts)
 
     def _start_recording(self, alert: Alert) -> tuple[PendingAlert, asyncio.Task[AlertRecord | None]]:
         """Concurrent and repeated requests for one ID share one acceptance and one task."""
@@ -226,17 +271,19 @@ class AlertDispatcher:
             del self._recordings[key]
 
     async def _record_alert(self, pending: PendingAlert) -> AlertRecord | None:
-        """Retry until the window has ended. The first UNBATCHED_ATTEMPT_COUNT attempts wait for no other alert."""
+        """Try until the window has ended. The first attempts, here and by the controller, wait for no other alert."""
         context, alert = self._context, pending.get_alert()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DIRECT_PATH_DELAY_S + RECORD_TIMEOUT_S + self._get_remaining_s(alert)):
-                try:
-                    commit = partial(self._commit_unless_replaced, {pending: alert})
-                    return await commit_alert(context.mirror, commit, context.spec, alert, UNBATCHED_ATTEMPT_COUNT)
-                except (AcceptanceReplacedError, StoreUnavailableError) as error:
-                    if not isinstance(error, AttemptLimitError):
-                        await asyncio.sleep(RETRY_INTERVAL_S)
+                commit_verified = context.get_service(StoreGuard).commit_verified
+                with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
+                    commit = partial(self._commit_unless_replaced, commit_verified, {pending: alert})
+                    if record := await commit_first_alert(context.mirror, commit, context.spec, alert):
+                        return record
                 await pending.admitted.wait()
+                with contextlib.suppress(TransportError):
+                    for record in (await self._request_records([pending.get_alert()])).values():
+                        return record
                 self._retries[pending] = asyncio.get_running_loop().create_future()
                 self._retry_requested.notify()
                 try:
@@ -245,35 +292,47 @@ class AlertDispatcher:
                     del self._retries[pending]
         return None
 
-    async def _retry_recordings(self) -> None:
-        """Retry all alerts together.
+    async def _request_records(self, alerts: list[Alert]) -> dict[Alert, AlertRecord]:
+        """Return the records of those of `alerts` that the run controller has recorded in time."""
+        reply = await self._context.run_controller.call(
+            RecordAlerts(alerts), CONTROLLER_TIMEOUT_S, MAX_CONTROLLER_TIMEOUT_S
+        )
+        return {alert: record for alert, record in zip(alerts, reply.records, strict=True) if record}
 
-        Each transaction compares the control key. With one task per alert, every commit after an outage would make
-        those of all other alerts fail, and their retries would overload etcd.
-        """
+    async def _retry_recordings(self) -> None:
+        """Repeat all alerts in one request. While no controller answers, this server commits them in its place."""
         context = self._context
+        committer = PacedCommitter(context.get_service(StoreGuard).commit_verified)
         while True:
             await self._retry_requested.wait()
             alerts = {pending: pending.get_alert() for pending, future in self._retries.items() if not future.done()}
-            commit = partial(self._commit_unless_replaced, alerts)
+            sorted_alerts, records = sort_acceptances(alerts.values()), {}
             try:
-                records = await commit_alerts(context.mirror, commit, context.spec, sort_acceptances(alerts.values()))
-            except (AcceptanceReplacedError, StoreUnavailableError):
+                records = await self._request_records(sorted_alerts) if alerts else {}
+            except TransportError:
+                with contextlib.suppress(AcceptanceReplacedError, StoreUnavailableError):
+                    if any(follows_open_dump(self._get_control(), alert) for alert in sorted_alerts):
+                        # The read keeps the agents from being asked again and again while etcd is down.
+                        await read_alert_batch(context.mirror, [])
+                        await self.record_held_alerts()
+                    commit = partial(self._commit_unless_replaced, committer.commit, alerts)
+                    records = await commit_alerts(context.mirror, commit, context.spec, sorted_alerts)
+            for pending, alert in alerts.items():
+                if alert in records and (future := self._retries.get(pending)) and not future.done():
+                    future.set_result(records[alert])
+            await committer.pause()
+            if len(records) < len(alerts):
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 self._retry_requested.notify()
-                continue
-            for pending, alert in alerts.items():
-                if (future := self._retries.get(pending)) and not future.done():
-                    future.set_result(records[alert])
 
     async def _commit_unless_replaced(
-        self, alerts: Mapping[PendingAlert, Alert], transaction: Transaction
+        self, commit: Committer, alerts: Mapping[PendingAlert, Alert], transaction: Transaction
     ) -> TransactionResult:
         for pending, alert in alerts.items():
             await pending.admitted.wait()
             if pending.get_alert() != alert:
                 raise AcceptanceReplacedError
-        return await self._context.get_service(StoreGuard).commit_verified(transaction)
+        return await commit(transaction)
 
     async def _propose_alert(self, pending: PendingAlert) -> Confirmation:
         """Start the capture, and adopt the acceptance that every server which hears the same agents adopts."""

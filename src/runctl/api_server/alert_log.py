@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 
+import msgspec
 from starlette.datastructures import QueryParams
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
@@ -21,29 +22,49 @@ from runctl.api_server.read_queues import ALERT_PATHS
 from runctl.etcd.event_outbox import MAX_QUEUED_EVENT_COUNT
 from runctl.etcd.shift_tables import ALARMS
 from runctl.model.alarms import advance_alarm
+from runctl.model.formats import UnsupportedFormatError, decode_versioned
 from runctl.model.health import Condition, Health
+from runctl.node.files import write_file_atomically
 
 logger = logging.getLogger(__name__)
 
 MAX_REQUEST_ID_LENGTH = 200
 RETRY_INTERVAL_S = 1.0
+QUEUE_FILE_NAME = "ignored-alerts.json"
+QUEUE_FORMAT_VERSION = 1
+WRITE_TIMEOUT_S = 0.25
+
+
+class _QueueFile(msgspec.Struct):
+    format_version: int
+    # The source's name and role, the request ID and the message of each event.
+    events: list[tuple[str, Role, str, str]]
 
 
 class IgnoredAlertLog:
-    """Records one event for each ignored alert. While etcd is unavailable, the events wait in memory.
+    """Records one event for each ignored alert. While etcd is unavailable, the events wait in a file.
 
     EventOutbox would store one event for each API server that received the alert.
     """
 
     def __init__(self, context: ApiContext) -> None:
         self._context = context
+        self._path = context.node_context.directory / QUEUE_FILE_NAME
         self._unrecorded: deque[tuple[Principal, str, str]] = deque()
+        self._is_loaded = asyncio.Event()
+        self._is_file_stale = False
+        self._save_task: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
+        self._unrecorded.extendleft(reversed(await asyncio.to_thread(self._load_queue)))
+        self._is_loaded.set()
         while True:
             await asyncio.sleep(RETRY_INTERVAL_S)
             while self._unrecorded and await self._commit_event(*self._unrecorded[0]):
                 self._unrecorded.popleft()
+                self._is_file_stale = True
+            if self._is_file_stale:
+                await self._save_queue()
 
     async def record_alert(self, principal: Principal, request_id: str, message: str) -> None:
         # An event has the time of its commit.
@@ -53,14 +74,46 @@ class IgnoredAlertLog:
             return
         if len(self._unrecorded) < MAX_QUEUED_EVENT_COUNT:
             self._unrecorded.append((principal, request_id, late_message))
+            await self._save_queue()
         else:
             logger.warning("dropped %r, because %d events already wait for etcd", message, len(self._unrecorded))
+
+    def _load_queue(self) -> list[tuple[Principal, str, str]]:
+        """Return the events of this server's previous process. Their request IDs prevent duplicates."""
+        try:
+            events = decode_versioned(self._path.read_bytes(), _QueueFile, QUEUE_FORMAT_VERSION, self._path).events
+        except FileNotFoundError:
+            return []
+        except (OSError, msgspec.DecodeError, UnsupportedFormatError) as error:
+            logger.warning("cannot read %s, so its ignored alerts get no events: %s", self._path, error)
+            return []
+        return [(Principal(name=name, role=role), request_id, message) for name, role, request_id, message in events]
+
+    async def _save_queue(self) -> None:
+        """Wait for at most WRITE_TIMEOUT_S, so that a hung disk does not block a source. It takes only one thread."""
+        self._is_file_stale = True
+        if self._save_task is None or self._save_task.done():
+            self._save_task = asyncio.create_task(self._write_queue())
+        await asyncio.wait([self._save_task], timeout=WRITE_TIMEOUT_S)
+
+    async def _write_queue(self) -> None:
+        await self._is_loaded.wait()
+        while self._is_file_stale:
+            self._is_file_stale = False
+            events = [
+                (source.name, source.role, request_id, message) for source, request_id, message in self._unrecorded
+            ]
+            content = msgspec.json.encode(_QueueFile(QUEUE_FORMAT_VERSION, events))
+            try:
+                await asyncio.to_thread(write_file_atomically, self._path, content)
+            except OSError as error:
+                logger.warning("cannot write %s: %r", self._path, error)
 
     async def _commit_event(self, principal: Principal, request_id: str, message: str) -> bool:
         async def decide_event() -> Decision[ResponseModel]:
             return Decision(ResponseModel(), message)
 
-        return await _commit_once(self._context, principal, "alert_ignored", request_id, decide_event)
+        return await commit_once(self._context, principal, "alert_ignored", request_id, decide_event)
 
 
 class RefusalLog:
@@ -88,12 +141,12 @@ class RefusalLog:
 
         async def decide_alarm() -> Decision[ResponseModel]:
             old, revision = await self._context.read_record(ALARMS, condition.key)
-            alarm = advance_alarm(old, condition, time.time(), self._context.spec.alarm_webhook_url is not None)
+            alarm = advance_alarm(old, condition, time.time(), bool(self._context.spec.webhooks))
             assert alarm
             key = ALARMS.build_key(condition.key)
             return Decision(ResponseModel(), condition.cause, {key: revision}, {key: ALARMS.encode(alarm)})
 
-        if not await _commit_once(self._context, principal, "alert_refused", request_id, decide_alarm):
+        if not await commit_once(self._context, principal, "alert_refused", request_id, decide_alarm):
             self._unrecorded.setdefault(principal.name, (principal, request_id, reason))
 
 
@@ -123,7 +176,7 @@ class RefusedAlertMiddleware:
         await self._app(scope, receive, send_message if is_alert else send)
 
 
-async def _commit_once(
+async def commit_once(
     context: ApiContext,
     principal: Principal,
     kind: str,

@@ -22,7 +22,7 @@ from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, ErrorBody
 from runctl.api_server import console_files
 from runctl.api_server.alert_log import RefusedAlertMiddleware
 from runctl.api_server.context import ApiContext
-from runctl.api_server.middleware import RequestGuard, build_error_response
+from runctl.api_server.middleware import RequestGuard, RequestNormalizer, build_error_response
 from runctl.api_server.query_check import check_query_parameters
 from runctl.api_server.read_queues import ReadQueueMiddleware, ReadQueues
 from runctl.api_server.routes import load_route_modules, metrics
@@ -70,11 +70,12 @@ def create_app(context: ApiContext) -> FastAPI:
     app.add_middleware(ReadQueueMiddleware, queues=context.get_service(ReadQueues))
     app.add_middleware(RequestGuard, tokens=context.get_service(TokenRegistry), public_roots=PUBLIC_ROOTS)
     app.add_middleware(RefusedAlertMiddleware, context=context)
+    app.add_middleware(RequestNormalizer)
     # Any origin is safe: there are no cookies, so a page can use only a token that it was given.
     app.add_middleware(
         CORSMiddleware,
         allow_origins=["*"],
-        allow_methods=["GET", "POST"],
+        allow_methods=["GET", "HEAD", "POST"],
         allow_headers=["Authorization"],
         expose_headers=[PARTIAL_HEADER],
     )

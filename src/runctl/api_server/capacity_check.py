@@ -5,11 +5,12 @@ import math
 from collections.abc import AsyncIterator
 
 from runctl.api_server.context import ApiContext
-from runctl.capacity.sizing import list_unplaceable_slots
+from runctl.capacity.forecast import list_unplaceable_slots
 from runctl.model.control import ControlRecord
 from runctl.model.directives import Directives
 from runctl.model.formatting import format_count
 from runctl.model.spec import ClusterSpec
+from runctl.protocol.capacity import GetFailedReadouts
 from runctl.protocol.cells import GetDrainCapacity
 from runctl.protocol.queries import GetServers, ServerState
 from runctl.runs.exclusions import collect_fully_excluded_slots, list_active_exclusions
@@ -22,13 +23,16 @@ async def list_capacity_hazards(
     drained_servers = [*directives.draining_servers, *directives.pending_drains]
     if _may_lower_capacity(old_spec, spec) or _may_raise_demand(old_spec, spec):
         servers = (await context.controller.call(GetServers())).servers
-        unavailable_servers = {
+        unavailable = {
             *drained_servers,
             *(server.name for server in servers if server.state is ServerState.DOWN),
         }
+        # Without a cell's controller, only the states of the servers are known.
+        replies = await context.controller.cells.call_available_cells(context.spec.cell_ids, GetFailedReadouts())
+        unavailable.update(*(reply.nodes for reply in replies.values()))
         excluded_slots = collect_fully_excluded_slots(list_active_exclusions(control))
         old_slots, slots = [
-            await asyncio.to_thread(list_unplaceable_slots, version, unavailable_servers, excluded_slots)
+            await asyncio.to_thread(list_unplaceable_slots, version, unavailable, excluded_slots)
             for version in (old_spec, spec)
         ]
         if len(slots) > len(old_slots):

@@ -25,6 +25,7 @@ from runctl.api.errors import (
     CommandFailedError,
     CommandRefusedError,
     OutcomeUnknownError,
+    RequestExpiredError,
     UnavailableError,
 )
 from runctl.api.schemas.base import CommandRequest, ResponseModel
@@ -34,11 +35,14 @@ from runctl.api_server.error_translation import translate_exception
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.config.errors import ConfigError
+from runctl.etcd.command_history import HISTORY_HEAD, HISTORY_KEYS, CommandHistory, HistoryHead
 from runctl.etcd.keys import EVENTS, build_event_key
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS, CommandRecord
 from runctl.etcd.store import ABSENT_REVISION, Outcome, StoreUnavailableError, Transaction
 from runctl.model.events import Event
+from runctl.model.history import split_request_id
 from runctl.model.identifiers import RunNumber
+from runctl.node.signals import prefetch_result
 from runctl.transport.errors import TransportError
 
 ResponseT = TypeVar("ResponseT", bound=ResponseModel)
@@ -91,8 +95,7 @@ async def commit_command(
     command_text = " ".join([kind, principal.name, request.model_dump_json(), *path_parameters])
     fingerprint = hashlib.sha256(command_text.encode()).hexdigest()
 
-    async def read_first_response() -> ResponseT | None:
-        record, _ = await context.read_record(COMMANDS, key_part)
+    def decode_first_response(record: CommandRecord | None) -> ResponseT | None:
         if record == _ABANDONED_RECORD:
             raise CommandRefusedError(f"request ID {request.request_id!r} was abandoned; use a new ID")
         if record and record.fingerprint != fingerprint:
@@ -102,23 +105,26 @@ async def commit_command(
     guard = context.get_service(StoreGuard)
     for attempt_index in range(MAX_ATTEMPT_COUNT):
         try:
-            token_compares = await context.get_service(TokenRegistry).confirm_principal(principal)
-            if response := await read_first_response():
+            with prefetch_result(_read_result(context, key_part)) as result_read:
+                token_compares = await context.get_service(TokenRegistry).confirm_principal(principal)
+                first_record, _, history = await result_read
+            if response := decode_first_response(first_record):
                 return response
             # On an older store, `decide` would take a forgotten record for one that never existed, and skip its checks.
             await guard.verify_store()
+            _check_history_position(request.full_request_id, history)
             try:
                 record, change = await _decide_result(principal, kind, fingerprint, decide)
             except ApiError:
                 # Another attempt of this request may have been committed after the first read.
-                if response := await read_first_response():
+                if response := decode_first_response((await context.read_record(COMMANDS, key_part))[0]):
                     return response
                 raise
             await guard.verify_store()
         except StoreUnavailableError as error:
             raise translate_exception(error, is_command=False) from error
-        compares = {**change.compares, **token_compares, COMMANDS.build_key(key_part): ABSENT_REVISION}
-        puts = {**change.puts, **_build_result_puts(key_part, kind, record)}
+        result = _plan_result(key_part, kind, record, history)
+        compares, puts = {**change.compares, **token_compares, **result.compares}, {**change.puts, **result.puts}
         outcome = (await context.mirror.commit(Transaction(compares, puts, change.deletes))).outcome
         if outcome is Outcome.APPLIED:
             return _decode_result(record, record.response, response_type)
@@ -188,7 +194,8 @@ async def confirm_command(
                 return
         raise
     compares = {COMMANDS.build_key(key_part): ABSENT_REVISION}
-    transaction = Transaction(compares, _build_result_puts(key_part, "confirmed", _CONFIRMED_RECORD))
+    index_time = (context.mirror.get_view(HISTORY_HEAD).get() or HistoryHead()).compute_next_index_time()
+    transaction = Transaction(compares, _build_result_puts(key_part, "confirmed", _CONFIRMED_RECORD, index_time))
     await context.store.commit(transaction, _CONFIRMATION_COMMIT_TIMEOUT_S)
 
 
@@ -196,7 +203,7 @@ async def abandon_command(context: ApiContext, principal: Principal, request_id:
     """Make every later attempt with `request_id` fail. Return False if the request has, or may have, been applied."""
     if await _abandon_record(context, principal, request_id):
         return True
-    await _abandon_record(context, principal, derive_second_request_id(request_id))
+    await _abandon_record(context, principal, derive_second_request_id(split_request_id(request_id)[0]))
     return False
 
 
@@ -206,13 +213,16 @@ def derive_second_request_id(request_id: str) -> str:
 
 
 async def _abandon_record(context: ApiContext, principal: Principal, request_id: str) -> bool:
-    key_part = _digest_request_id(request_id)
+    key_part = _digest_request_id(split_request_id(request_id)[0])
     key = COMMANDS.build_key(key_part)
     for _ in range(MAX_ATTEMPT_COUNT):
         compares = await context.get_service(TokenRegistry).confirm_principal(principal)
-        record, revision = await context.read_record(COMMANDS, key_part)
+        record, revision, history = await _read_result(context, key_part)
         if record is None:
-            puts = _build_result_puts(key_part, "abandoned", _ABANDONED_RECORD)
+            await context.get_service(StoreGuard).verify_store()
+            _check_history_position(request_id, history)
+            result = _plan_result(key_part, "abandoned", _ABANDONED_RECORD, history)
+            compares, puts = {**compares, **result.compares}, result.puts
         elif record.is_finished or not record.is_delegated:
             return record == _ABANDONED_RECORD or record.error_message == _ABANDONED_MESSAGE
         elif record.begun_by:
@@ -272,6 +282,32 @@ def _digest_request_id(request_id: str) -> str:
     return hashlib.sha256(request_id.encode()).hexdigest()[:32]
 
 
-def _build_result_puts(key_part: str, kind: str, record: CommandRecord) -> dict[str, bytes]:
-    index_key = COMMAND_INDEX.build_key(int(time.time() * 1e6), key_part)
+async def _read_result(context: ApiContext, key_part: str) -> tuple[CommandRecord | None, int, CommandHistory]:
+    """Return the record of a request, its revision, and the history at the same moment."""
+    (_, value, revision), *entries = (
+        await context.store.get_keys([COMMANDS.build_key(key_part), *HISTORY_KEYS])
+    ).entries
+    return None if value is None else COMMANDS.decode(value), revision, CommandHistory.from_entries(*entries)
+
+
+def _check_history_position(request_id: str, history: CommandHistory) -> None:
+    """For a request without a result. That proves nothing if the store may have lost or pruned it."""
+    _, position = split_request_id(request_id)
+    if position is not None and not history.has_results_after(position):
+        raise RequestExpiredError(
+            f"the outcome of request ID {request_id!r} is unknown, because etcd has been recovered or has pruned "
+            "results since; it will not be applied any more, so check its effect, and use a new ID if it had none"
+        )
+
+
+def _plan_result(key_part: str, kind: str, record: CommandRecord, history: CommandHistory) -> Transaction:
+    """Return the transaction that stores the first result of a request, and advances the history position."""
+    index_time = history.head.compute_next_index_time()
+    advance = history.build_advance(index_time)
+    puts = {**advance.puts, **_build_result_puts(key_part, kind, record, index_time)}
+    return Transaction({**advance.compares, COMMANDS.build_key(key_part): ABSENT_REVISION}, puts)
+
+
+def _build_result_puts(key_part: str, kind: str, record: CommandRecord, index_time: int) -> dict[str, bytes]:
+    index_key = COMMAND_INDEX.build_key(index_time, key_part)
     return {COMMANDS.build_key(key_part): COMMANDS.encode(record), index_key: COMMAND_INDEX.encode(kind)}

@@ -32,8 +32,8 @@ class ApiContext:
         # `mirror.get_view(TABLE)` works for any table under STATE_PREFIX. It is empty while `mirror.revision` is 0.
         self.mirror = Mirror(store, build_prefix_range(STATE_PREFIX))
         self.peers = PeerPool(node_context.network)
-        self._run_controller = ControllerClient(self.peers, [])
-        self.controller = ControlPlaneClient(self._run_controller.call, CellClient(self.peers, node_context.spec))
+        self.run_controller = ControllerClient(self.peers, [])
+        self.controller = ControlPlaneClient(self.run_controller.call, CellClient(self.peers, node_context.spec))
         self.clock = DetectorClock(node_context)
         self._events = EventOutbox(store)
         self._services: dict[Callable[[ApiContext], Any], Any] = {}
@@ -43,7 +43,7 @@ class ApiContext:
     def _set_spec(self, spec: ClusterSpec) -> None:
         # The applied spec, or the one that the process started with until etcd has provided one.
         self.spec = spec
-        self._run_controller.addresses = [node.address for node in spec.list_controllers()]
+        self.run_controller.addresses = [node.address for node in spec.list_controllers()]
         self.controller.cells.set_directory(build_cell_directory(spec))
         self.clock.set_spec(spec)
 
@@ -60,6 +60,12 @@ class ApiContext:
         """Return a record and its revision, read linearizably."""
         (entry,) = (await self.store.get_keys([table.build_key(*parts)], timeout_s)).entries
         return None if entry.value is None else table.decode(entry.value), entry.revision
+
+    def read_cluster_time(self) -> float:
+        """Return the seconds since the Unix epoch by the detector's clock, or by the wall clock if that is unknown."""
+        tick = self.clock.get_present_tick()
+        present = self.node_context.read_wall_clock() if tick is None else self.spec.convert_tick_to_time(tick)
+        return present.timestamp()
 
     async def is_spec_current(self) -> bool:
         """Raise StoreUnavailableError if that is not known."""

@@ -1,5 +1,6 @@
 """Commands that change the control record."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 from runctl.api.errors import CommandRefusedError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import CommandRequest, ResponseModel
 from runctl.api.schemas.tokens import Principal
-from runctl.api_server.alert_dispatch import AlertDispatcher
+from runctl.api_server.alert_dispatch import AlertDispatcher, HeldAlertQuery
 from runctl.api_server.commands import Decision, ResponseT, commit_command, confirm_command
 from runctl.api_server.context import ApiContext
 from runctl.api_server.health_reports import fetch_health_report
@@ -22,9 +23,13 @@ from runctl.model.health import Condition, format_slots
 from runctl.model.names import parse_slots
 from runctl.model.processes import ReplicaRecord
 from runctl.model.ticks import MIN_TICK, Tick, to_seconds
+from runctl.node.signals import prefetch_result
 from runctl.protocol.runs import GetLogProgress
+from runctl.runs.alert_commit import read_alert_batch
 from runctl.runs.change import ControlChange
+from runctl.runs.dumps import warn_of_unchecked_servers
 from runctl.runs.opened_slots import list_opened_slots
+from runctl.runs.proposals import MAX_PROPOSAL_DELAY_S, build_proposal
 from runctl.runs.tables import CONTROL
 from runctl.runs.transitions import MAX_TRANSITION_COUNT, SAVE_TIMEOUT_S, compute_process_timeout
 from runctl.transport.errors import RefusedError, TransportError
@@ -36,6 +41,12 @@ HEALTH_TIMEOUT_S = 2.0
 WINDOW_CONFIRMATION_TIMEOUT_S = 5.0
 # No dump defers or refuses these commands, so they do not ask the agents for unrecorded alerts.
 DUMP_INDEPENDENT_KINDS = ("configure", "start")
+
+
+class WarnedResponse(ResponseModel):
+    """The response of a command that can end a run's capture."""
+
+    warnings: list[str] = []
 
 
 class StoredResult(ResponseModel):
@@ -63,19 +74,31 @@ async def commit_control_command(
     A command that opens a window returns only when the writers have confirmed it to this attempt or an earlier one.
     """
 
+    async def read_control() -> HeldAlertQuery:
+        if kind in DUMP_INDEPENDENT_KINDS:
+            return HeldAlertQuery(await read_alert_batch(context.mirror, []), [])
+        return await context.get_service(AlertDispatcher).fetch_held_alerts()
+
+    async def read_replicas() -> list[ReplicaRecord]:
+        """A command that needs health may start a run, which must know the processes that follow run state."""
+        return await _read_replicas(context) if needs_health else []
+
     async def decide_change() -> Decision[StoredResult]:
         partitions = await resolve_target() if resolve_target else ()
-        lock_compares = await check_control_lock(context, principal, partitions)
-        control, revision = await read_control_for_change(context, kind not in DUMP_INDEPENDENT_KINDS)
-        # A command that needs health may start a run, which must know the processes that follow run state.
-        replicas = await _read_replicas(context) if needs_health else []
+        with prefetch_result(read_replicas()) as replica_read, prefetch_result(read_control()) as control_read:
+            lock_compares = await check_control_lock(context, principal, partitions)
+            (batch, unchecked_servers), replicas = await control_read, await replica_read
+        control, revision = batch.control, batch.control_revision
+        await context.get_service(StoreGuard).verify_store()
         # After the reads of etcd, which can take seconds, so that health is current at `present_tick`.
         conditions = await _fetch_conditions(context, control or ControlRecord()) if needs_health else []
         clock = context.clock
         present_tick = clock.get_confirmed_tick() if clock.get_present_tick() else await fetch_present_tick(context)
+        decision_time = asyncio.get_running_loop().time()
         change = ControlChange(control, context.spec, present_tick, principal.name, replicas)
         spec_revision = context.mirror.get_view(SPEC).get_revision()
         compares = {**change.build_transaction(revision, spec_revision).compares, **lock_compares}
+        batch.record_alerts(change)
         try:
             if removed := set(partitions).difference(partition.name for partition in change.spec.partitions):
                 raise RefusedError(f"partition {', '.join(sorted(removed))} has left the configuration")
@@ -84,7 +107,11 @@ async def commit_control_command(
             if error.code == UnavailableError.kind:
                 raise UnavailableError(error.reason) from error
             return Decision(StoredResult(refusal=error.reason), compares=compares)
+        change.record_command_tick()
+        if unchecked_servers and isinstance(response, WarnedResponse):
+            response.warnings += warn_of_unchecked_servers(change, unchecked_servers)
         result = build_stored_result(change, response.model_dump(mode="json"))
+        await propose_windows(context.get_service(WindowDelivery), change, decision_time)
         return Decision(result, compares=compares, puts=change.build_transaction(revision).puts)
 
     stored = await commit_command(context, principal, kind, request, StoredResult, decide_change)
@@ -94,6 +121,14 @@ async def commit_control_command(
         confirm = partial(confirm_opened_windows, context.get_service(WindowDelivery), stored)
         await confirm_command(context, request, f"schedule-{stored.schedule_version}", confirm)
     return response_type.model_validate(stored.response)
+
+
+async def propose_windows(delivery: WindowDelivery, change: ControlChange, decision_time: float) -> None:
+    """Call this before `change` is sent to etcd. `decision_time` is the loop time of `change.present_tick`."""
+    if proposal := build_proposal(change.original, change.control):
+        await delivery.deliver_proposal(proposal)
+        if (delay_s := asyncio.get_running_loop().time() - decision_time) > MAX_PROPOSAL_DELAY_S:
+            raise UnavailableError(f"the API server stalled for {delay_s:.1f} s and applied nothing; try again")
 
 
 def build_stored_result(change: ControlChange, response: dict[str, Any]) -> StoredResult:
@@ -114,11 +149,10 @@ async def confirm_opened_windows(delivery: WindowDelivery, result: StoredResult)
         )
 
 
-async def read_control_for_change(context: ApiContext, needs_alerts: bool = True) -> tuple[ControlRecord | None, int]:
-    """Return the control record and its revision. With `needs_alerts`, it has those acknowledged without etcd."""
+async def read_control_for_change(context: ApiContext) -> tuple[ControlRecord | None, int]:
+    """Return the control record, with the alerts that were acknowledged without etcd, and its revision."""
+    await context.get_service(AlertDispatcher).record_held_alerts()
     result = await context.read_record(CONTROL)
-    if needs_alerts and await context.get_service(AlertDispatcher).record_held_alerts():
-        result = await context.read_record(CONTROL)
     await context.get_service(StoreGuard).verify_store()
     return result
 

@@ -3,9 +3,10 @@
 import contextlib
 
 from runctl.api_server.context import ApiContext
-from runctl.archive.follower_source import FollowerSource
-from runctl.archive.following import SavedBatchReader, SavedTickWatcher
-from runctl.archive.live import LiveSource
+from runctl.api_server.removed_slots import RemovedSlotReader
+from runctl.followers.following import SavedBatchReader, SavedTickWatcher
+from runctl.followers.live import LiveSource
+from runctl.followers.saved_source import FollowerSource
 
 
 class FollowerReads:
@@ -15,7 +16,8 @@ class FollowerReads:
         self.watcher = SavedTickWatcher(self.saved)
         self.batches = SavedBatchReader()
         self.live = LiveSource(node_context, lambda: context.spec, context.clock, self.saved)
+        self.removed = RemovedSlotReader(context)
 
     async def run(self) -> None:
-        with contextlib.closing(self.live), contextlib.closing(self.batches):
+        with contextlib.closing(self.live), contextlib.closing(self.batches), contextlib.closing(self.removed):
             await self.watcher.run()

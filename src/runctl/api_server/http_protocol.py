@@ -39,18 +39,20 @@ class BoundedHttpProtocol(HttpToolsProtocol):
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
-        for offset in range(0, len(data), _PARSE_STEP_BYTES):
-            if self.transport.is_closing():
-                return
-            step = data[offset : offset + _PARSE_STEP_BYTES]
-            self._begin_request()
-            self._head_byte_count += len(step)
-            super().data_received(step)
-            if self._head_byte_count > MAX_HEAD_BYTES:
+        """The parser gets no byte beyond the limit, because some versions of uvicorn refuse it without a cause."""
+        offset = 0
+        while offset < len(data) and not self.transport.is_closing():
+            if self._head_byte_count >= MAX_HEAD_BYTES:
                 self.send_400_response(f"the request line and headers exceed the limit of {MAX_HEAD_BYTES} bytes")
                 # uvloop's TLS shutdown would go on reading for as long as the client sends.
                 self.loop.call_soon(self._abort_connection)
-            elif len(self.pipeline) > MAX_PIPELINED_REQUEST_COUNT:
+                return
+            step = data[offset : offset + min(_PARSE_STEP_BYTES, MAX_HEAD_BYTES - self._head_byte_count)]
+            offset += len(step)
+            self._begin_request()
+            self._head_byte_count += len(step)
+            super().data_received(step)
+            if len(self.pipeline) > MAX_PIPELINED_REQUEST_COUNT:
                 self._abort_connection()
 
     def on_message_begin(self) -> None:

@@ -48,6 +48,8 @@ class KnownAlerts:
         # A store that has returned to an older state may have lost any of the dumps.
         if old and (new is None or new.schedule_version < old.schedule_version):
             self._records.clear()
-        for dump in new.dumps.values() if new else ():
+        if not new:
+            return
+        for dump in new.dumps.values():
             for alert in dump.alerts:
                 self.add_record(AlertRecord(alert, dump.number))

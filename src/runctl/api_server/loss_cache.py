@@ -41,7 +41,7 @@ class LossCache:
     def list_losses(self, records: Sequence[CaptureRecord]) -> list[LogGap]:
         """Return, in key order, the cached losses between the first start and the last stop of `records`."""
         start_tick = min((record.start_tick for record in records), default=MAX_TICK)
-        stop_tick = max((record.stop_tick for record in records), default=MAX_TICK)
+        stop_tick = max((record.capture_end_tick for record in records), default=MAX_TICK)
         items = self._losses.items()
         keys = [key for key, (_, _, gap) in items if start_tick < gap.end_tick and gap.start_tick < stop_tick]
         return [self._losses[key] for key in sorted(keys)]

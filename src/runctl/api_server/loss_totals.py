@@ -1,6 +1,5 @@
 """The lost ticks of each run and dump, which a scrape computes again only where the losses have changed."""
 
-import asyncio
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -8,6 +7,7 @@ from dataclasses import dataclass
 from runctl.api_server.context import ApiContext
 from runctl.api_server.loss_cache import LossCache
 from runctl.api_server.run_registry import expand_archive_losses
+from runctl.api_server.threads import consume_in_thread
 from runctl.etcd.keys import ARCHIVE_LOSSES
 from runctl.etcd.store import LIST_TIMEOUT_S, Entry
 from runctl.model.control import CaptureRecord
@@ -31,7 +31,7 @@ class LossTotals:
 
     def _discard_totals(self, changed_losses: Iterable[LogGap]) -> None:
         tick = min((loss.gap.start_tick for loss in changed_losses), default=MAX_TICK)
-        self._totals = {key: total for key, total in self._totals.items() if total.record.stop_tick <= tick}
+        self._totals = {key: total for key, total in self._totals.items() if total.record.capture_end_tick <= tick}
 
     async def count_lost_ticks(self, records: Sequence[CaptureRecord]) -> list[Counter[GapReason]]:
         """Return the tick counts of each of `records`, which must be settled."""
@@ -46,17 +46,15 @@ class LossTotals:
         if missing := [total for total in totals if total.tick_counts is None]:
             losses = context.get_service(LossCache).list_losses([total.record for total in missing])
 
-            def compute_totals() -> None:
+            def compute_totals(totals: Iterable[_RecordTotal]) -> None:
                 archive_losses = expand_archive_losses(ARCHIVE_LOSSES.decode(value) for _, value, _ in entries if value)
                 snapshot = CaptureSnapshot(losses + archive_losses, (), MAX_TICK)
-                for total in missing:
-                    tick_counts: Counter[GapReason] = Counter()
-                    for _, _, gap in snapshot.iterate_missing(total.record):
-                        tick_counts[gap.reason] += gap.end_tick - gap.start_tick
-                    total.tick_counts = tick_counts
+                for total in totals:
+                    total.tick_counts = snapshot.count_missing(total.record)
 
-            await asyncio.to_thread(compute_totals)
-        return [total.tick_counts or Counter() for total in totals]
+            await consume_in_thread(compute_totals, missing)
+        no_losses: Counter[GapReason] = Counter()
+        return [total.tick_counts or no_losses for total in totals]
 
     def _get_total(self, record: CaptureRecord) -> _RecordTotal:
         key = type(record), record.number

@@ -8,6 +8,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from runctl.api.schemas.status import ClusterStatus
+from runctl.api.schemas.triggers import TriggerDisposition
 from runctl.model.followers import derive_lag_limit_s
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
@@ -55,9 +56,19 @@ class MetricSet:
             ("capture_bytes_per_second", "The rate of saved payload.", status.bytes_per_s),
             ("max_unsaved_age_seconds", "The highest unsaved age of any slot.", status.max_unsaved_age_s),
             ("min_ring_headroom_seconds", "The lowest ring headroom of any slot.", status.min_ring_headroom_s),
+            (
+                "tolerated_rack_losses",
+                "How many more racks may fail together, up to 2.",
+                status.tolerated_rack_loss_count,
+            ),
             ("stale_writes", "Stale-epoch writes that the running storage nodes rejected.", status.stale_write_count),
             ("excluded_slots", "Slots that operators have excluded.", len(status.excluded)),
             ("dump_in_progress", "1 during a dump or a drill.", status.is_dump_in_progress()),
+            (
+                "supernova_dump_in_progress",
+                "1 during a dump that is no drill.",
+                status.is_dump_in_progress(includes_drills=False),
+            ),
             ("unacknowledged_alarms", "Alarms neither acknowledged nor shelved.", status.unacknowledged_alarm_count),
         ):
             self._add_gauge(name, description, [], [[value]])
@@ -84,12 +95,41 @@ class MetricSet:
             ((partition.name, partition.run_number) for partition in status.partitions if status.is_store_available),
         )
 
-    def add_losses(self, run_totals: Sequence[Counter[GapReason]], dump_totals: Sequence[Counter[GapReason]]) -> None:
+    def add_triggers(
+        self, spec: ClusterSpec, status: ClusterStatus, result_counts: Counter[tuple[str, TriggerDisposition]]
+    ) -> None:
+        """`result_counts` are this API server's, by type and disposition."""
+        runs = {partition.name: partition.triggers for partition in status.partitions if partition.triggers}
+        rates = ((name, run.rate_hz) for name, run in runs.items())
+        self._add_gauge("trigger_rate_hertz", "The open run's recent rate of trigger records.", ["partition"], rates)
+        states = ("complete", "incomplete", "pending")
+        counts = ((name, state, getattr(run, f"{state}_count")) for name, run in runs.items() for state in states)
+        self._add_gauge("trigger_records", "The open run's trigger records.", ["partition", "state"], counts)
+        reasons = [disposition for disposition in TriggerDisposition if disposition.is_dead_time]
+        for metric_name, field, description in (
+            ("trigger_refusals", "refused_count", "The triggers that the open run has refused."),
+            ("trigger_dead_seconds", "dead_s", "The open run's dead time for triggers."),
+        ):
+            rows = (
+                (name, reason, getattr(run.dead_time[reason], field) if reason in run.dead_time else 0)
+                for name, run in runs.items()
+                for reason in reasons
+            )
+            self._add_gauge(metric_name, description, ["partition", "reason"], rows)
+        description = "This API server's replies to trigger decisions, in and outside runs."
+        family = CounterMetricFamily("runctl_trigger_decisions", description, labels=["type", "disposition"])
+        # An unknown type has an empty name.
+        dispositions = [item for item in TriggerDisposition if item.has_record or item.is_refusal]
+        keys = [(name, disposition) for name in spec.trigger_types_by_name for disposition in dispositions]
+        for key in dict.fromkeys([*keys, *result_counts]):
+            family.add_metric(list(key), result_counts[key])
+        self._families.append(family)
+
+    def add_losses(self, tick_counts_by_kind: Mapping[str, Counter[GapReason]]) -> None:
         """Every series starts at 0, because Prometheus sees no increase in the first sample of a series."""
         description = "The requested detector time that was lost, summed over slots and streams."
         family = CounterMetricFamily("runctl_lost_slot_seconds", description, labels=["kind", "reason"])
-        for kind, totals in (("run", run_totals), ("dump", dump_totals)):
-            tick_counts = sum(filter(None, totals), Counter[GapReason]())
+        for kind, tick_counts in tick_counts_by_kind.items():
             for reason in GapReason:
                 if reason.is_loss:
                     family.add_metric([kind, reason], to_seconds(tick_counts[reason]))

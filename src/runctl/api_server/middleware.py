@@ -1,8 +1,9 @@
 """What every request passes: authentication, the body size limit, and the translation of exceptions."""
 
+import asyncio
 from collections.abc import Collection
 
-from starlette.datastructures import Headers
+from starlette.datastructures import Headers, MutableHeaders
 from starlette.exceptions import HTTPException
 from starlette.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -16,13 +17,40 @@ from runctl.api_server.token_registry import TokenRegistry
 from runctl.config.errors import MAX_CONFIG_BYTES
 
 MAX_BODY_BYTES = 2**20
+# In the scope of a request: `RevocationCheck.started_count` at its arrival.
+READ_COUNT_KEY = "runctl.read_count"
 # JSON escaping at most doubles an ordinary file.
 _MAX_BODY_BYTES_BY_PATH = {
     f"{API_PREFIX}/config": 2 * MAX_CONFIG_BYTES,
     f"{API_PREFIX}/store/restore": 2 * MAX_RESTORED_BYTES,
 }
-# An alert waits for these, which are also the client's probe. They return nothing that was recorded.
-_UNDELAYED_PATHS = ALERT_PATHS | {f"{API_PREFIX}/clock", f"{API_PREFIX}/identity"}
+_TRIGGER_PATH = f"{API_PREFIX}/triggers"
+# The longest that a replica's trigger waits for etcd to confirm its epoch.
+_TRIGGER_LOOKUP_WAIT_S = 0.03
+# An alert or a trigger waits for these, or for the client's probe. They return nothing that was recorded.
+_UNDELAYED_PATHS = ALERT_PATHS | {_TRIGGER_PATH, f"{API_PREFIX}/clock", f"{API_PREFIX}/identity"}
+
+
+class RequestNormalizer:
+    """Makes HEAD and Content-Type work alike on every route, and with every release of FastAPI."""
+
+    def __init__(self, app: ASGIApp) -> None:
+        self._app = app
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        async def send_head(message: Message) -> None:
+            if message["type"] == "http.response.start":
+                await send(message)
+                # A complete response cancels the route, so a file is not read to its end.
+                await send({"type": "http.response.body"})
+            await asyncio.sleep(0)
+
+        if scope["method"] == "HEAD":
+            await self._app({**scope, "method": "GET"}, receive, send_head)
+            return
+        # `curl -d` labels JSON as a form. There are no cookies, so the label protects against no forged request.
+        MutableHeaders(scope=scope)["content-type"] = "application/json"
+        await self._app(scope, receive, send)
 
 
 class RequestGuard:
@@ -63,10 +91,11 @@ class RequestGuard:
                 scheme, _, token = headers.get("authorization", "").partition(" ")
                 if scheme.lower() != "bearer":
                     raise errors.UnauthenticatedError("the request has no 'Authorization: Bearer TOKEN' header")
-                token = token.strip()
+                token, scope[READ_COUNT_KEY] = token.strip(), self._tokens.revocations.started_count
                 if scope["path"] not in _UNDELAYED_PATHS and not await self._tokens.wait_for_revocations(token):
                     unconfirmed_token = token if scope["method"] == "GET" else None
-                scope["user"] = await self._tokens.authenticate_token(token)
+                max_wait_s = _TRIGGER_LOOKUP_WAIT_S if scope["path"] == _TRIGGER_PATH else None
+                scope["user"] = await self._tokens.authenticate_token(token, max_wait_s)
             if int(headers.get("content-length", "0")) > max_body_bytes:
                 raise errors.TooLargeError(too_large_message)
             await self._app(scope, receive_within_limit, send_message)

@@ -10,18 +10,21 @@ import msgspec
 from runctl.api.errors import BadInputError, NotFoundError, TooLargeError, UnavailableError
 from runctl.api.schemas.data import DataSelection, PlannedGap, PlannedLog, ReadPlan
 from runctl.api.targets import parse_slots_argument
+from runctl.api_server.alert_dispatch import AlertDispatcher
 from runctl.api_server.context import ApiContext
-from runctl.api_server.run_registry import RunRegistry, read_numbered_record
+from runctl.api_server.run_registry import RunRegistry, read_control, read_numbered_record
+from runctl.api_server.store_guard import StoreGuard
 from runctl.archive.source import DataSource, SavedLog
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.control import CaptureRecord, DumpRecord
 from runctl.model.formatting import format_tick
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.health import format_slots
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import TRIGGER_STREAMS, SlotId, Stream
 from runctl.model.ticks import (
     MAX_TICK,
     MIN_TICK,
+    Tick,
     TickRange,
     ceil_to_grid,
     clip_ranges,
@@ -29,6 +32,7 @@ from runctl.model.ticks import (
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
+    to_ticks,
 )
 from runctl.runs.coverage import (
     Coverage,
@@ -52,17 +56,22 @@ _Coverages = dict[tuple[SlotId, Stream, str], list[tuple[CaptureRecord, Coverage
 
 
 async def build_read_plan(
-    context: ApiContext, source: DataSource, selection: DataSelection
+    context: ApiContext, source: DataSource, selection: DataSelection, has_trigger_streams: bool = False
 ) -> tuple[ReadPlan, dict[LogId, SavedLog]]:
+    """The trigger streams continue after a run's stop, so with them the plan of a run's end reaches further."""
     is_range = selection.run is None and selection.dump is None
     plan, records = await (_select_range if is_range else _select_record)(context, selection)
     slots = _select_slots(records, "the time range" if is_range else f"{plan.kind} {plan.number}", selection)
     coverages = _collect_coverages(records, slots)
     keys = sorted(key for key in coverages if selection.module in (None, key[2]))
+    if not has_trigger_streams:
+        keys = [key for key in keys if key[1] not in TRIGGER_STREAMS]
+    elif not is_range and plan.stop_tick >= records[0].stop_tick:
+        plan.stop_tick = ceil_to_grid(records[0].capture_end_tick, context.spec.grid_ticks)
     logs = await source.open_logs([LogRange(slot, stream, plan.start_tick, plan.stop_tick) for slot, stream, _ in keys])
 
     def plan_log(slot: SlotId, stream: Stream, module: str) -> PlannedLog:
-        unsaved = _list_unsaved_ranges(logs.get((slot, stream)), context.spec.grid_ticks)
+        unsaved = list_unsaved_ranges(logs.get((slot, stream)), context.spec.grid_ticks)
         gaps = _list_intended_gaps([coverage for _, coverage in coverages[slot, stream, module]])
         pending: list[TickRange] = []
         for record, coverage in coverages[slot, stream, module]:
@@ -110,7 +119,7 @@ def _list_intended_gaps(coverages: Sequence[Coverage]) -> list[Gap]:
     return gaps + [Gap(*ticks, GapReason.NOT_REQUESTED) for ticks in remaining]
 
 
-def _list_unsaved_ranges(log: SavedLog | None, grid_ticks: int) -> list[TickRange]:
+def list_unsaved_ranges(log: SavedLog | None, grid_ticks: int) -> list[TickRange]:
     """The ranges are widened to the grid, because a read starts and ends on it."""
     if log is None:
         return [(MIN_TICK, MAX_TICK)]
@@ -124,27 +133,40 @@ async def _select_record(context: ApiContext, selection: DataSelection) -> tuple
     if selection.run is not None and selection.dump is None:
         record = await read_numbered_record(context, RUNS, selection.run)
     elif selection.dump is not None and selection.run is None:
-        record = await read_numbered_record(context, DUMPS, selection.dump)
+        number = await _find_latest_dump(context) if selection.dump == "latest" else selection.dump
+        record = await read_numbered_record(context, DUMPS, number)
     else:
         raise BadInputError("give exactly one of run and dump")
     kind: Literal["run", "dump"] = "dump" if isinstance(record, DumpRecord) else "run"
-    start_tick, stop_tick = _select_ticks(context, record, f"{kind} {record.number}", selection)
+    start_tick, stop_tick, is_final = _select_ticks(context, record, f"{kind} {record.number}", selection)
     plan = ReadPlan(
         kind=kind,
         number=record.number,
         record=_convert_ticks(msgspec.to_builtins(record)),
         start_tick=start_tick,
         stop_tick=stop_tick,
-        is_final=record.is_closed if isinstance(record, DumpRecord) else record.stop_tick != MAX_TICK,
+        is_final=is_final,
         logs=[],
+        grid_ticks=context.spec.grid_ticks,
     )
     return plan, [record]
+
+
+async def _find_latest_dump(context: ApiContext) -> int:
+    """An alert can be acknowledged before etcd has it, and its sender must not get the previous dump."""
+    await context.get_service(AlertDispatcher).record_held_alerts()
+    control = await context.get_service(StoreGuard).read_verified(lambda: read_control(context))
+    if not control.last_dump_number:
+        raise NotFoundError("there is no dump yet")
+    return control.last_dump_number
 
 
 async def _select_range(context: ApiContext, selection: DataSelection) -> tuple[ReadPlan, list[CaptureRecord]]:
     """Return the plan without its logs, and the runs and dumps that overlap it. It is clipped to the present."""
     if selection.start_tick is None or selection.end_tick is None:
         raise BadInputError("give exactly one of run and dump, or else both start_tick and end_tick")
+    if selection.first_s is not None:
+        raise BadInputError("first_s needs a run or a dump")
     if selection.start_tick >= selection.end_tick:
         raise BadInputError(f"start_tick={selection.start_tick} is not before end_tick={selection.end_tick}")
     # This precedes the listing, so a run that the listing lacks starts after the range.
@@ -176,11 +198,15 @@ async def _select_range(context: ApiContext, selection: DataSelection) -> tuple[
         stop_tick=stop_tick,
         is_final=end_tick == selection.end_tick,
         logs=[],
+        grid_ticks=context.spec.grid_ticks,
     )
     return plan, sorted(records, key=lambda record: record.start_tick)
 
 
-def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, selection: DataSelection) -> TickRange:
+def _select_ticks(
+    context: ApiContext, record: CaptureRecord, label: str, selection: DataSelection
+) -> tuple[Tick, Tick, bool]:
+    """Return the selected range, and whether it can no longer grow."""
     grid_ticks = context.spec.grid_ticks
     stop_tick = record.stop_tick
     if stop_tick == MAX_TICK:
@@ -189,11 +215,15 @@ def _select_ticks(context: ApiContext, record: CaptureRecord, label: str, select
             raise UnavailableError(f"{label} is open, and no front-end has given the present tick")
         stop_tick = ceil_to_grid(max(present_tick, record.start_tick + 1), grid_ticks)
     first = max(record.start_tick, selection.start_tick or MIN_TICK)
-    end = stop_tick if selection.end_tick is None else min(stop_tick, selection.end_tick)
+    selected_end = MAX_TICK if selection.end_tick is None else selection.end_tick
+    if selection.first_s is not None:
+        selected_end = min(selected_end, Tick(first + max(1, to_ticks(selection.first_s))))
+    end = min(stop_tick, selected_end)
     if first >= end:
         period = _format_period(context, record.start_tick, stop_tick)
         raise BadInputError(f"the selected time range has no tick of {label}, which lasts {period}")
-    return floor_to_grid(first, grid_ticks), ceil_to_grid(end, grid_ticks)
+    has_ended = record.is_closed if isinstance(record, DumpRecord) else record.stop_tick != MAX_TICK
+    return floor_to_grid(first, grid_ticks), ceil_to_grid(end, grid_ticks), has_ended or selected_end < stop_tick
 
 
 def _format_period(context: ApiContext, start_tick: int, end_tick: int) -> str:

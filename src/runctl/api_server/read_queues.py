@@ -16,9 +16,9 @@ ALERT_PATHS = frozenset({f"{API_PREFIX}/alerts", f"{API_PREFIX}/alerts/notice"})
 MAX_QUEUE_LENGTH = 200
 # A read yields to alerts for at most this long, so that a stream of them does not starve it.
 MAX_ALERT_WAIT_S = 0.5
-# The first four cost almost nothing. The others wait or run for long, so their routes queue the costly part.
+# The first five cost almost nothing. The others wait or run for long, so their routes queue the costly part.
 _UNQUEUED_PATH_PATTERN = re.compile(
-    rf"{API_PREFIX}/(identity|clock|status|replica/share|verify|data|slots/[^/]+/log|files/[^/]+/content)"
+    rf"{API_PREFIX}/(identity|clock|status|slots|replica/share|verify|data|slots/[^/]+/log|files/[^/]+/content)"
 )
 
 

@@ -1,70 +1,95 @@
-"""A slot that leaves the configuration keeps its log, so a follower keeps the slot until it has read that."""
+"""A slot that leaves the configuration has no ring and no writers, but it keeps its log."""
 
-import asyncio
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
-from runctl.api.targets import parse_slots_argument
 from runctl.api_server.context import ApiContext
-from runctl.archive.source import DataSource
-from runctl.etcd.replica_tables import CHECKPOINTS
-from runctl.etcd.store import compute_prefix_end
-from runctl.model.blocks import LogRange
-from runctl.model.followers import UnreadRanges
+from runctl.archive.source import DataSource, SavedLog
+from runctl.followers.background_reads import BackgroundReads
+from runctl.followers.following import SavedBatchReader
+from runctl.followers.live import STORAGE_WAIT_S
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.control import ControlRecord
+from runctl.model.followers import UnreadRanges, clip_unread
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
 from runctl.model.names import MAX_SLOT_ID
-from runctl.model.ticks import MAX_TICK, Tick
+from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, floor_to_grid, merge_ranges, subtract_ranges, to_ticks
+from runctl.protocol.frontend import MAX_LATENCY_TICKS
 from runctl.protocol.queries import LogLayout
-from runctl.transport.errors import TransportError
+from runctl.runs.coverage import compute_coverage
+from runctl.runs.tables import CONTROL
 
 # A checkpoint or a follower's read waits this long for the controller.
 REMOVED_SLOTS_TIMEOUT_S = 0.5
 
 
-async def find_unread_removed_slots(context: ApiContext, unread: UnreadRanges, stream: Stream) -> set[SlotId]:
-    """Return the slots of `unread` that the configuration lacks, except those known to have no unread saved tick."""
-    start_ticks = {slot: unread[slot][0][0] for slot in _select_removed_slots(context, unread) if unread[slot]}
-    saved_ticks = await fetch_saved_ticks(context, start_ticks, stream)
-    return {slot for slot, saved_tick in saved_ticks.items() if start_ticks[slot] < saved_tick}
-
-
-async def fetch_saved_ticks(context: ApiContext, slots: Collection[SlotId], stream: Stream) -> dict[SlotId, Tick]:
-    """Return the `saved_tick` of each slot that has a log, or MAX_TICK for all `slots` if no controller answers."""
-    try:
-        async with asyncio.timeout(REMOVED_SLOTS_TIMEOUT_S):
-            layouts = await _fetch_layouts(context, slots, stream)
-    except (TransportError, TimeoutError):
-        return dict.fromkeys(slots, MAX_TICK)
-    return {slot: layout.saved_tick for slot, layout in layouts.items()}
-
-
-async def find_orphaned_slots(context: ApiContext, process_name: str, selection: str | None) -> set[SlotId]:
-    """Return the removed slots of `selection` that are in the checkpoints of the process's removed replicas.
-
-    No replica is assigned such a slot, and a removed replica sends no further checkpoint, so another must take it.
-    """
-    selected_slots = None if selection is None else _select_removed_slots(context, parse_slots_argument(selection))
-    replica_count = next((process.replicas for process in context.spec.processes if process.name == process_name), 0)
-    if selected_slots == [] or not replica_count:
-        return set()
-    start_key = CHECKPOINTS.build_key(process_name, replica_count)
-    snapshot = await context.store.get_range(start_key, compute_prefix_end(CHECKPOINTS.build_key(process_name, "")))
-    slots = {slot for _, value, _ in snapshot.entries if value for slot in CHECKPOINTS.decode(value).unread}
-    return slots.intersection(_select_removed_slots(context, slots) if selected_slots is None else selected_slots)
-
-
 async def resolve_removed_streams(context: ApiContext, slots: Iterable[SlotId], stream: Stream) -> dict[SlotId, Stream]:
     """Return the stream that served `stream`, for each of `slots` that the configuration lacks and that has a log."""
-    layouts = await _fetch_layouts(context, _select_removed_slots(context, slots), stream)
+    layouts = await fetch_layouts(context, [slot for slot in slots if slot not in context.spec.slots_by_id], stream)
     return {slot: layout.stream for slot, layout in layouts.items()}
 
 
-def _select_removed_slots(context: ApiContext, slots: Iterable[SlotId]) -> list[SlotId]:
-    return [slot for slot in slots if slot not in context.spec.slots_by_id and 0 <= slot <= MAX_SLOT_ID]
+async def fetch_layouts(context: ApiContext, slots: Iterable[SlotId], stream: Stream) -> dict[SlotId, LogLayout]:
+    ranges = [LogRange(slot, other, MAX_TICK, MAX_TICK) for slot in slots for other in FRONTEND_STREAMS]
+    return {slot: log.layout for (slot, _), log in (await _open_logs(context, ranges, stream)).items()}
 
 
-async def _fetch_layouts(context: ApiContext, slots: Iterable[SlotId], stream: Stream) -> dict[SlotId, LogLayout]:
+async def _open_logs(context: ApiContext, ranges: list[LogRange], stream: Stream) -> dict[LogId, SavedLog]:
     """Return each slot's log of `stream`, or else its only log: a front-end with one stream uses it for both."""
-    if not (ranges := [LogRange(slot, other, MAX_TICK, MAX_TICK) for slot in slots for other in FRONTEND_STREAMS]):
-        return {}
-    logs = await DataSource(context.controller, context.peers).open_logs(ranges)
-    return {slot: log.layout for (slot, other), log in logs.items() if other is stream or (slot, stream) not in logs}
+    ranges = [log_range for log_range in ranges if 0 <= log_range.slot <= MAX_SLOT_ID]
+    logs = await DataSource(context.controller, context.peers).open_logs(ranges) if ranges else {}
+    return {(slot, other): log for (slot, other), log in logs.items() if other is stream or (slot, stream) not in logs}
+
+
+def list_unsettled_ranges(context: ApiContext, slot: SlotId) -> list[TickRange]:
+    """Return the ticks of `slot` that unsettled runs and dumps request. Its log's `saved_tick` may precede them."""
+    records = (context.mirror.get_view(CONTROL).get() or ControlRecord()).list_records()
+    coverages = (coverage for record in records for coverage in compute_coverage(record, slot).values())
+    return merge_ranges(part for coverage in coverages for part in coverage.requested)
+
+
+class RemovedSlotReader:
+    """Reads removed slots for live followers. It needs a controller, so it reads in the background."""
+
+    def __init__(self, context: ApiContext) -> None:
+        self._context = context
+        self._reads = {stream: BackgroundReads(STORAGE_WAIT_S) for stream in FRONTEND_STREAMS}
+        self._batches = SavedBatchReader()
+
+    def close(self) -> None:
+        for reads in self._reads.values():
+            reads.close()
+        self._batches.close()
+
+    async def take_blocks(self, unread: UnreadRanges, stream: Stream) -> list[Block]:
+        """Return parts of `unread` up to each slot's departure: its log, and then a gap for what only the ring had."""
+        spec, present_tick = self._context.spec, self._context.clock.get_present_tick() or MIN_TICK
+        # A slot without a recorded departure may be one that this server has yet to learn of, and have a ring.
+        expired_tick = floor_to_grid(present_tick - to_ticks(spec.ring_depth_s) - MAX_LATENCY_TICKS, spec.grid_ticks)
+        end_ticks = {slot: spec.departure_ticks.get(slot, expired_tick) for slot in unread}
+        # The stream that serves `stream` is known only once the controller has answered.
+        ranges = [
+            LogRange(slot, other, *part)
+            for slot, parts in clip_unread(unread, end_ticks).items()
+            for other in FRONTEND_STREAMS
+            for part in parts
+        ]
+        return await self._reads[stream].take_blocks(ranges, lambda: self._read_blocks(ranges, stream))
+
+    async def _read_blocks(self, ranges: list[LogRange], stream: Stream) -> list[Block]:
+        context = self._context
+        logs = await _open_logs(context, ranges, stream)
+        ranges = [log_range for log_range in ranges if (log_range.slot, log_range.stream) in logs]
+        blocks = (await self._batches.read_batch(logs, ranges)).blocks
+        for slot, log_stream, start_tick, end_tick in ranges:
+            if slot in context.spec.departure_ticks:
+                possibly_saved = [
+                    (MIN_TICK, logs[slot, log_stream].layout.saved_tick),
+                    *list_unsettled_ranges(context, slot),
+                ]
+                gaps = (
+                    Gap(*part, GapReason.NOT_REQUESTED)
+                    for part in subtract_ranges([(start_tick, end_tick)], possibly_saved)
+                )
+                blocks += [build_gap_block(slot, log_stream, gap) for gap in gaps]
+        return blocks

@@ -13,7 +13,7 @@ from runctl.api_server.slot_statuses import read_slot_records
 from runctl.api_server.store_guard import StoreGuard
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import ARCHIVE_LOSSES, TERM, TRIMS, Table, parse_log_key
-from runctl.etcd.store import LIST_TIMEOUT_S, Store
+from runctl.etcd.store import LIST_TIMEOUT_S, Entry, Store
 from runctl.model.archive import ArchiveLoss, ArchiveRebuild
 from runctl.model.blocks import LogId
 from runctl.model.control import CaptureRecord, ControlRecord, DumpRecord, RunRecord
@@ -30,6 +30,8 @@ from runctl.runs.coverage import get_group_slots
 from runctl.runs.tables import CONTROL, DUMPS, REBUILD, REGISTRY_VERSION, RUNS
 
 PROGRESS_TIMEOUT_S = 1.5
+# Decoding a page blocks the event loop for about 20 ms.
+PAGE_RECORD_COUNT = 1000
 
 
 class RecordCache(Generic[RecordT]):
@@ -39,19 +41,37 @@ class RecordCache(Generic[RecordT]):
         self._store = store
         self._table: Table[RecordT] = table
         self._settled: dict[int, RecordT] = {}
-        # Every record with a lower number is in `_settled`.
+        # Every record with a lower number is in `_settled` or in `_unsettled_numbers`.
         self._first_unread_number = 1
+        self._unsettled_numbers: set[int] = set()
+        self._lock = asyncio.Lock()
 
     async def list_records(self, unsettled: Sequence[RecordT], last_number: int) -> list[RecordT]:
         """Return all records as they were when the control record had `unsettled` and `last_number`."""
-        if self._first_unread_number <= last_number:
-            keys = self._table.build_key(self._first_unread_number), self._table.build_key(last_number + 1)
-            for entry in (await self._store.get_range(*keys, timeout_s=LIST_TIMEOUT_S)).entries:
-                if entry.value and (record := self._table.decode(entry.value)).is_settled:
-                    self._settled[record.number] = record
-        self._first_unread_number = min([last_number + 1, *(record.number for record in unsettled)])
+        # Requests share one reading of a long history, and a cancelled one leaves its pages to the next.
+        async with self._lock:
+            while self._first_unread_number <= last_number:
+                keys = self._table.build_key(self._first_unread_number), self._table.build_key(last_number + 1)
+                entries, _ = await self._store.get_range(*keys, limit=PAGE_RECORD_COUNT, timeout_s=LIST_TIMEOUT_S)
+                numbers = self._add_entries(entries)
+                self._first_unread_number = 1 + (numbers[-1] if len(entries) == PAGE_RECORD_COUNT else last_number)
+            if ended_numbers := self._unsettled_numbers - {record.number for record in unsettled}:
+                ended_keys = list(map(self._table.build_key, ended_numbers))
+                self._add_entries((await self._store.get_keys(ended_keys, LIST_TIMEOUT_S)).entries)
+            self._unsettled_numbers |= {record.number for record in unsettled if record.number not in self._settled}
         records = self._settled | {record.number: record for record in unsettled}
         return [records[number] for number in sorted(records) if number <= last_number]
+
+    def _add_entries(self, entries: Iterable[Entry]) -> list[int]:
+        """Return the numbers of their records."""
+        records = [self._table.decode(value) for _, value, _ in entries if value]
+        for record in records:
+            if record.is_settled:
+                self._settled[record.number] = record
+                self._unsettled_numbers.discard(record.number)
+            else:
+                self._unsettled_numbers.add(record.number)
+        return [record.number for record in records]
 
 
 class RunRegistry:
@@ -110,7 +130,7 @@ async def read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -
 async def _read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) -> CaptureSnapshot:
     rebuild, archive_rebuild = (await context.store.get_keys([REBUILD.prefix, ARCHIVE_REBUILD.prefix])).entries
     rebuild_tick = MAX_TICK if rebuild.value is None else REBUILD.decode(rebuild.value)
-    undecided = [record for record in records if not record.is_settled or record.stop_tick > rebuild_tick]
+    undecided = [record for record in records if not record.is_settled or record.capture_end_tick > rebuild_tick]
     # The present comes first. Otherwise the ticks that one cell saves during the wait for another would be `pending`.
     if (present_tick := context.clock.get_present_tick()) is None:
         # After a rollback, the highest saved tick can precede a stopped run, whose ticks would count as future ones.
@@ -127,7 +147,7 @@ async def _read_snapshot(context: ApiContext, records: Sequence[CaptureRecord]) 
     if archive_rebuild.value:
         losses += await _list_unexamined_gaps(context.store, ARCHIVE_REBUILD.decode(archive_rebuild.value))
     latest_records = await _read_unsettled_again(context.store, records)
-    return CaptureSnapshot(losses, progress, present_tick, latest_records, rebuild_tick)
+    return CaptureSnapshot(losses, progress, present_tick, latest_records, rebuild_tick, bool(archive_rebuild.value))
 
 
 async def _list_unexamined_gaps(store: Store, rebuild: ArchiveRebuild) -> list[LogGap]:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.store import RenumberedRecord, RestoreResult
 from runctl.api_server.run_tags import find_untagged_runs
+from runctl.api_server.trigger_index import SUMMARY_PAGES
 from runctl.config.changes import list_unsafe_changes
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD, CATALOGUE, RESTORED_OFFSITE_COPIES
 from runctl.etcd.keys import ARCHIVE_LOSSES, EVENTS, LOSSES, RECOVERY, SPEC, TRIMS, Table, parse_log_key
@@ -34,7 +35,7 @@ from runctl.model.control import CaptureRecord, ControlRecord, RunRecord
 from runctl.model.gaps import LogGap
 from runctl.model.identifiers import NodeKind
 from runctl.model.run_state_cache import MAX_RECORD_COUNT
-from runctl.model.spec import ClusterSpec
+from runctl.model.spec import ClusterSpec, SpecOrigin
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.runs.coverage import iterate_logs
 from runctl.runs.live_time_records import LIVE_TIME
@@ -45,6 +46,7 @@ from runctl.runs.restoration import (
     build_registry_version_put,
     completes_record,
     plan_missing_losses,
+    rewind_archive_rebuild,
     settle_record,
 )
 from runctl.runs.tables import ALERTS, CONTROL, DUMPS, REBUILD, RUNS
@@ -52,7 +54,7 @@ from runctl.runs.tables import ALERTS, CONTROL, DUMPS, REBUILD, RUNS
 RESTORED_TABLES: tuple[Table[Any], ...] = (
     *(SPEC, CONTROL, TOKENS, LOSSES, ARCHIVE_LOSSES, RUNS, DUMPS, ALERTS, RESTORED_OFFSITE_COPIES),
     *(CONFIGS, CONFIG_FILES, EVENTS, LOGBOOK, ALARM_HISTORY, COMMANDS, COMMAND_INDEX, SAMPLES, LIVE_TIME),
-    *(RUN_TAGS, REMOVED_RUN_TAGS),
+    *(RUN_TAGS, REMOVED_RUN_TAGS, SUMMARY_PAGES),
 )
 
 
@@ -98,7 +100,11 @@ class RestorePlan(NamedTuple):
 
 
 async def plan_restore(
-    store: Store, records: Mapping[str, tuple[Table[Any], Any]], backup_tick: Tick, running_spec: ClusterSpec
+    store: Store,
+    records: Mapping[str, tuple[Table[Any], Any]],
+    backup_tick: Tick,
+    running_spec: ClusterSpec,
+    present_time: float,
 ) -> RestorePlan:
     keys = [SPEC.prefix, CONTROL.prefix, REBUILD.prefix, ARCHIVE_REBUILD.prefix, *records]
     stored = {entry.key: entry for entry in (await store.get_keys(keys)).entries}
@@ -147,6 +153,9 @@ async def plan_restore(
             record = control
         elif table is TOKENS:
             record = record | (current or {}) | {digest: token for digest, token in record.items() if token.revoked_by}
+        elif table is SUMMARY_PAGES:
+            # The store may have computed some summaries of a page again, but none whose files were released.
+            record = record | (current or {})
         elif table in (RUNS, DUMPS):
             record = settle_record(record, backup_tick)
             if current is not None and not completes_record(record, current):
@@ -154,6 +163,9 @@ async def plan_restore(
             restored_records.append(record)
         elif table is LOSSES or current is not None or is_outdated(key, table, record):
             continue
+        elif table is SPEC:
+            # Capture goes on with this spec, so none that was applied before this restore may replace it.
+            record = replace(record, applied_time=max(record.applied_time, present_time), origin=SpecOrigin.RESTORED)
         if record != current:
             puts[key] = table.encode(record)
     key_count = len(puts)
@@ -228,8 +240,7 @@ def _plan_archive_rebuild(
     if all(tick <= start_tick for tick in trimmed_ticks.values()):
         return {}
     rebuild = ARCHIVE_REBUILD.decode(entry.value) if entry.value else build_archive_rebuild(trimmed_ticks)
-    examined_ticks = {log: min(rebuild.get_examined_tick(*log), start_tick) for log in trimmed_ticks}
-    return {ARCHIVE_REBUILD.prefix: ARCHIVE_REBUILD.encode(build_archive_rebuild(examined_ticks))}
+    return {ARCHIVE_REBUILD.prefix: ARCHIVE_REBUILD.encode(rewind_archive_rebuild(rebuild, trimmed_ticks, start_tick))}
 
 
 def _merge_control(backup: ControlRecord, current: ControlRecord | None) -> ControlRecord:

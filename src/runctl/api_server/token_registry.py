@@ -93,8 +93,9 @@ class TokenRegistry:
         self._forgotten_digests: set[str] = set()
         self._min_replica_epochs: dict[str, int] = {}
         self._next_epoch_lookup_time = 0.0
+        self._epoch_lookups: set[asyncio.Task[None]] = set()
         self._changed = Signal()
-        self._revocations = RevocationCheck(context.store, self._add_revocations)
+        self.revocations = RevocationCheck(context.store, self._add_revocations)
         self._cache_path = context.node_context.directory / CACHE_FILE
         try:
             cache = read_cached_tokens(self._cache_path)
@@ -133,18 +134,19 @@ class TokenRegistry:
     async def wait_for_revocations(self, token: str) -> bool:
         """Call this before `authenticate_token`. Return False if etcd is known to be unavailable."""
         if not token.startswith(TOKEN_PREFIX):
-            return await self._revocations.wait_for_new_read()
+            return await self.revocations.wait_for_new_read()
         # `authenticate_token` reads a replica's epoch itself, with a timeout that is too short for a first connection.
-        await self._revocations.wait_for_recent_attempt()
+        await self.revocations.wait_for_recent_attempt()
         return True
 
     def sign_token(self, principal: Principal, nonce: str) -> str:
         claims = base64.urlsafe_b64encode(f"{principal.name}:{principal.role}:{nonce}".encode()).decode().rstrip("=")
         return f"{_compute_signature(self._keys[0], claims)}.{claims}"
 
-    async def authenticate_token(self, token: str) -> Principal:
+    async def authenticate_token(self, token: str, max_lookup_wait_s: float | None = None) -> Principal:
+        """The lookup of a replica's epoch goes on after `max_lookup_wait_s`, and applies to later requests."""
         if token.startswith(TOKEN_PREFIX) and (claims := verify_replica_token(self._keys, token)):
-            await self._check_replica_epoch(claims)
+            await self._check_replica_epoch(claims, max_lookup_wait_s)
             return ReplicaPrincipal(
                 name=REPLICA_PRINCIPAL_PREFIX + claims.name,
                 role=Role(claims.role),
@@ -167,19 +169,25 @@ class TokenRegistry:
             return {TOKENS.build_key(): revision}
         return {}
 
-    async def _check_replica_epoch(self, claims: ReplicaClaims) -> None:
+    async def _check_replica_epoch(self, claims: ReplicaClaims, max_wait_s: float | None) -> None:
         """Without etcd, only an epoch that this server already knows to be stale is refused."""
-        min_epoch = self._min_replica_epochs.get(claims.name, 0)
         if time.monotonic() >= self._next_epoch_lookup_time:
-            try:
-                replica, _ = await read_replica(self._context, claims.name, claims.epoch, LOOKUP_TIMEOUT_S)
-            except StoreUnavailableError:
-                self._next_epoch_lookup_time = time.monotonic() + _EPOCH_LOOKUP_BACKOFF_S
-            else:
-                min_epoch = max(min_epoch, replica.epoch if replica else claims.epoch + 1)
-                self._min_replica_epochs[claims.name] = min_epoch
-        if claims.epoch < min_epoch:
+            lookup = asyncio.create_task(self._look_up_replica_epoch(claims))
+            self._epoch_lookups.add(lookup)
+            lookup.add_done_callback(self._epoch_lookups.discard)
+            if (await asyncio.wait([lookup], timeout=max_wait_s))[0]:
+                lookup.result()
+        if claims.epoch < self._min_replica_epochs.get(claims.name, 0):
             raise build_stale_epoch_error(claims.name, claims.epoch)
+
+    async def _look_up_replica_epoch(self, claims: ReplicaClaims) -> None:
+        try:
+            replica, _ = await read_replica(self._context, claims.name, claims.epoch, LOOKUP_TIMEOUT_S)
+        except StoreUnavailableError:
+            self._next_epoch_lookup_time = time.monotonic() + _EPOCH_LOOKUP_BACKOFF_S
+        else:
+            epoch = replica.epoch if replica else claims.epoch + 1
+            self._min_replica_epochs[claims.name] = max(epoch, self._min_replica_epochs.get(claims.name, 0))
 
     async def _look_up_token(self, token: str) -> TokenRecord | None:
         signature, _, claims = token.partition(".")
@@ -202,7 +210,7 @@ class TokenRegistry:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._write_cache())
-            group.create_task(self._revocations.run())
+            group.create_task(self.revocations.run())
             group.create_task(self._restore_revocations())
 
     async def _restore_revocations(self) -> None:

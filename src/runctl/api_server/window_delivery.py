@@ -1,6 +1,6 @@
 """An API server's direct path to the slots' writers, through the agents of all readout servers.
 
-It carries alerts, and every schedule that etcd commits, whether for this server, another one or a controller. So a
+It carries alerts, this server's proposals, and every schedule that etcd commits, whoever has sent it. So a
 transition takes effect even if the controllers fail or are starved just after it. A request that opens a window waits
 for the writers' confirmation. The agents of servers that only run declared processes get the same messages, so that
 those processes learn of a dump, but no request waits for them. What an agent does not answer is also sent to its
@@ -9,20 +9,30 @@ writers, which go on saving while it hangs.
 
 import asyncio
 import contextlib
-from collections.abc import Set
+from collections.abc import Coroutine, Set
 
 from msgspec.structs import replace
 
+from runctl.api_server.confirmation import Confirmation, collect_confirmations
 from runctl.api_server.context import ApiContext
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind, SlotId
-from runctl.model.spec import list_server_nodes
-from runctl.node.held_alerts import CALL_TIMEOUT_S, call_agent, extend_keepalive_interval, fetch_unrecorded_alerts
+from runctl.model.schedule import Proposal
+from runctl.model.spec import compute_quorum, list_server_nodes
+from runctl.node.held_alerts import (
+    CALL_TIMEOUT_S,
+    AlertQueryResult,
+    call_agent,
+    extend_keepalive_interval,
+    fetch_unrecorded_alerts,
+    query_agents,
+)
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
-from runctl.protocol.membership import ScheduleUpdate
+from runctl.protocol.membership import GetMarks, ScheduleUpdate
 from runctl.protocol.windows import DeliverWindows, DeliveryReceipt, ShareWindows
 from runctl.runs.coverage import derive_schedule, list_record_slots
+from runctl.runs.covering import select_covering_alerts
 from runctl.runs.tables import CONTROL
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
@@ -30,44 +40,19 @@ from runctl.transport.peers import PeerPool
 RETRY_INTERVAL_S = 0.25
 # The most retries of a schedule in each RETRY_INTERVAL_S. With hundreds of agents down, more would starve this server.
 MAX_SCHEDULE_RETRY_COUNT = 120
+# Shorter than the wait for an alert's confirmation.
+MAX_POLL_INTERVAL_S = 1.0
 # Dialling every agent at once would block the event loop.
 DIAL_BATCH_SIZE = 50
 # The controller and the command that committed a schedule normally deliver it sooner, and should not have to compete.
+# But a standby that is cut off from the controllers must hear of a pause before it helps with the paused ticks.
 FORWARDING_DELAY_S = 0.25
+# The longest that a commit waits for most agents to get its proposal.
+PROPOSAL_WAIT_S = 0.1
 
 
-class Confirmation:
-    """The latest reply of each agent to one delivery."""
-
-    def __init__(self, required_slots: Set[SlotId]) -> None:
-        self.required_slots = required_slots
-        self.replies: dict[Address, DeliveryReceipt] = {}
-        self._holders: dict[SlotId, set[Address]] = {}
-
-    def add_reply(self, address: Address, reply: DeliveryReceipt) -> None:
-        for slot in self._holders.keys() & self.replies[address].slots if address in self.replies else ():
-            self._holders[slot].discard(address)
-            if not self._holders[slot]:
-                del self._holders[slot]
-        self.replies[address] = reply
-        for slot in reply.slots:
-            if slot in self.required_slots:
-                self._holders.setdefault(slot, set()).add(address)
-
-    @property
-    def is_complete(self) -> bool:
-        return len(self._holders) == len(self.required_slots)
-
-    @property
-    def is_capturing(self) -> bool:
-        return self.is_complete or bool(self._holders)
-
-    @property
-    def is_synced(self) -> bool:
-        return any(reply.is_synced for reply in self.replies.values())
-
-    def list_unconfirmed_slots(self) -> list[SlotId]:
-        return sorted(self.required_slots - self._holders.keys())
+def _compute_retry_interval(silent_agent_count: int) -> float:
+    return max(1.0, silent_agent_count / MAX_SCHEDULE_RETRY_COUNT) * RETRY_INTERVAL_S
 
 
 class WindowDelivery:
@@ -76,8 +61,9 @@ class WindowDelivery:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
         self._peers = PeerPool(context.node_context.network)
-        self._redeliveries: dict[tuple[str, bool], asyncio.Task[None]] = {}
-        self._writer_deliveries: set[asyncio.Task[None]] = set()
+        # The alerts that each agent has yet to get, with the loop time at which their windows end.
+        self._undelivered_alerts: dict[Address, dict[Alert, float]] = {}
+        self._background_tasks: set[asyncio.Task[object]] = set()
         # The schedule version that each agent last acknowledged.
         self._agent_versions: dict[Address, int] = {}
 
@@ -87,7 +73,7 @@ class WindowDelivery:
                 group.create_task(self._maintain_connections())
                 await self._forward_schedules(group)
         finally:
-            for task in (*self._redeliveries.values(), *self._writer_deliveries):
+            for task in self._background_tasks:
                 task.cancel()
             self._peers.close()
 
@@ -101,16 +87,57 @@ class WindowDelivery:
         # A calibration source must not wait until a slot without a writer has timed out.
         self._start_redelivery(alert, self._list_slotless_agents(), remaining_s)
         confirmation = await self._collect_confirmations(DeliverWindows(alert, needs_sync), required_slots, timeout_s)
-        unreached = [address for address in self._list_all_agents() if address not in confirmation.replies]
+        unreached = [address for address in self._list_agents() if address not in confirmation.replies]
         self._start_redelivery(alert, unreached, remaining_s)
         return confirmation
 
     def _start_redelivery(self, alert: Alert, addresses: list[Address], timeout_s: float) -> None:
-        self._redeliveries = {key: task for key, task in self._redeliveries.items() if not task.done()}
-        if previous := self._redeliveries.get(alert.key):
-            previous.cancel()
-        request = DeliverWindows(alert, needs_confirmation=False)
-        self._redeliveries[alert.key] = asyncio.create_task(self._retry_delivery(request, addresses, timeout_s))
+        end_time = asyncio.get_running_loop().time() + timeout_s
+        for address in addresses:
+            if address not in self._undelivered_alerts:
+                self._start_task(self._redeliver_alerts(address))
+            end_times = self._undelivered_alerts.get(address, {}) | {alert: end_time}
+            alerts = (
+                other for other in end_times if other == alert or not (other.is_provisional and other.key == alert.key)
+            )
+            self._undelivered_alerts[address] = {other: end_times[other] for other in select_covering_alerts(alerts)}
+
+    async def _redeliver_alerts(self, address: Address) -> None:
+        while alerts := list(self._undelivered_alerts[address]):
+            requests = (DeliverWindows(alert, needs_confirmation=False) for alert in alerts)
+            receipts = await asyncio.gather(*(self._send_windows(address, request) for request in requests))
+            delivered_alerts = {alert for alert, receipt in zip(alerts, receipts, strict=True) if receipt}
+            if len(delivered_alerts) < len(alerts):
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            self._undelivered_alerts[address] = {
+                alert: end_time
+                for alert, end_time in self._undelivered_alerts[address].items()
+                if alert not in delivered_alerts and end_time > asyncio.get_running_loop().time()
+            }
+        del self._undelivered_alerts[address]
+
+    def send_expiring_alert(self, alert: Alert) -> None:
+        """There is no retry, because the whole alert follows unless it is refused."""
+        request = DeliverWindows(needs_confirmation=False, expiring_alert=alert)
+        for address in self._list_agents():
+            self._start_task(self._call_agent(address, request))
+
+    async def deliver_proposal(self, proposal: Proposal) -> None:
+        """Return when most agents have `proposal`. The others are retried until a schedule replaces it."""
+        addresses, replied = self._list_agents(), Broadcast()
+        request, replied_addresses = DeliverWindows(needs_confirmation=False, proposal=proposal), set()
+
+        async def retry_agent(address: Address) -> None:
+            while self._get_version() <= proposal.base_version:
+                if await self._send_windows(address, request):
+                    replied_addresses.add(address)
+                    replied.notify()
+                    return
+                await asyncio.sleep(_compute_retry_interval(len(addresses) - len(replied_addresses)))
+
+        for address in addresses:
+            self._start_task(retry_agent(address))
+        await replied.wait_until(lambda: len(replied_addresses) >= compute_quorum(len(addresses)), PROPOSAL_WAIT_S)
 
     async def confirm_schedule(self, version: int, required_slots: Set[SlotId], timeout_s: float) -> list[SlotId]:
         """Return those of `required_slots` for which no writer confirms the committed `version`, or a later one."""
@@ -123,8 +150,16 @@ class WindowDelivery:
         request = DeliverWindows(update=self._build_update())
         return (await self._collect_confirmations(request, required_slots, timeout_s)).list_unconfirmed_slots()
 
-    async def fetch_unrecorded_alerts(self) -> set[Alert]:
-        return (await fetch_unrecorded_alerts(self._peers, self._context.spec)).alerts
+    async def fetch_unrecorded_alerts(self) -> AlertQueryResult:
+        return await fetch_unrecorded_alerts(self._peers, self._context.spec)
+
+    async def fetch_schedule_version(self) -> int | None:
+        """Return the highest schedule version of the writers' agents, or None unless most of them answer."""
+        addresses = self._list_agents()
+        replies = await query_agents(self._peers, addresses, GetMarks())
+        if len(replies) < compute_quorum(len(addresses)):
+            return None
+        return max(reply.marks.schedule_version for reply in replies.values())
 
     def _list_agents(self) -> list[Address]:
         return [agent.address for agent in self._context.spec.list_nodes(NodeKind.AGENT) if agent.server.slot_capacity]
@@ -176,52 +211,36 @@ class WindowDelivery:
             agents = self._list_all_agents()
             outdated = [agent for agent in agents if self._agent_versions.get(agent) != forwarded_version]
             request = DeliverWindows(update=self._build_update(), needs_confirmation=False)
-            forwarding = group.create_task(self._retry_delivery(request, outdated, None))
+            forwarding = group.create_task(self._retry_delivery(request, outdated))
 
     async def _collect_confirmations(
         self, request: DeliverWindows, required_slots: Set[SlotId], timeout_s: float
     ) -> Confirmation:
-        confirmation, replied = Confirmation(required_slots), Broadcast()
+        addresses = self._list_agents()
+        poll_interval_s = min(_compute_retry_interval(len(addresses)), MAX_POLL_INTERVAL_S)
+        return await collect_confirmations(
+            self._send_windows, addresses, request, required_slots, timeout_s, poll_interval_s
+        )
 
-        def is_finished() -> bool:
-            return confirmation.is_complete and (not request.needs_sync or confirmation.is_synced)
-
-        async def poll_agent(address: Address) -> None:
-            # An agent that has replied is asked again, because a failover may move an unconfirmed slot to its server.
-            while True:
-                if reply := await self._send_windows(address, request):
-                    confirmation.add_reply(address, reply)
-                    replied.notify()
-                await asyncio.sleep(RETRY_INTERVAL_S)
-
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(poll_agent(address)) for address in self._list_agents()]
-            await replied.wait_until(is_finished, timeout_s)
-            for task in tasks:
-                task.cancel()
-        return confirmation
-
-    async def _retry_delivery(self, request: DeliverWindows, addresses: list[Address], timeout_s: float | None) -> None:
+    async def _retry_delivery(self, request: DeliverWindows, addresses: list[Address]) -> None:
         pending = set(addresses)
 
         async def retry_agent(address: Address) -> None:
             while await self._send_windows(address, request) is None:
-                # An alert's retries end with its dump, and must not be late. A schedule's can go on for days.
-                factor = 1.0 if request.alert else max(1.0, len(pending) / MAX_SCHEDULE_RETRY_COUNT)
-                await asyncio.sleep(factor * RETRY_INTERVAL_S)
+                await asyncio.sleep(_compute_retry_interval(len(pending)))
             pending.discard(address)
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as group:
-                for address in addresses:
-                    group.create_task(retry_agent(address))
+        async with asyncio.TaskGroup() as group:
+            for address in addresses:
+                group.create_task(retry_agent(address))
 
     async def _send_windows(self, address: Address, request: DeliverWindows) -> DeliveryReceipt | None:
         present_tick = self._context.clock.get_present_tick()
         update = request.update and replace(request.update, present_tick=present_tick)
         receipt = await self._call_agent(address, replace(request, update=update, present_tick=present_tick))
         if receipt is None:
-            self._start_writer_deliveries(address, ShareWindows([request.alert] if request.alert else [], update))
+            alerts, proposals = [request.alert] if request.alert else [], [request.proposal] if request.proposal else []
+            self._start_writer_deliveries(address, ShareWindows(alerts, update, proposals))
         elif update:
             self._agent_versions[address] = update.schedule.version
         return receipt
@@ -231,11 +250,15 @@ class WindowDelivery:
             with contextlib.suppress(TransportError):
                 (await self._peers.connect(address, CALL_TIMEOUT_S)).send(message)
 
-        for agent in self._context.spec.list_nodes(NodeKind.AGENT):
-            for writer in list_server_nodes(agent.server, NodeKind.READOUT) if agent.address == agent_address else ():
-                task = asyncio.create_task(send_message(writer.address))
-                self._writer_deliveries.add(task)
-                task.add_done_callback(self._writer_deliveries.discard)
+        agents = self._context.spec.list_nodes(NodeKind.AGENT)
+        if agent := next((agent for agent in agents if agent.address == agent_address), None):
+            for writer in list_server_nodes(agent.server, NodeKind.READOUT):
+                self._start_task(send_message(writer.address))
+
+    def _start_task(self, coroutine: Coroutine[None, None, object]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._background_tasks.add(task)
+        task.add_done_callback(self._background_tasks.discard)
 
     async def _call_agent(self, address: Address, request: Request[ReplyT]) -> ReplyT | None:
         return await call_agent(self._peers, address, request)

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import time
 from itertools import islice
 
 import psutil
@@ -16,6 +15,7 @@ from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
 from runctl.archive.source import DataSource
 from runctl.archive.transfers import Transfer
+from runctl.frontend.clock import get_monotonic_time
 from runctl.node.cell_client import CellClient, ControlPlaneClient
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
@@ -115,7 +115,7 @@ class Archiver:
     def _record_error(self, error: str) -> None:
         if error and error != self._error:
             logger.warning("%s", error)
-        self._error, self._error_expiry_time = error, time.monotonic() + _ERROR_LIFETIME_S
+        self._error, self._error_expiry_time = error, get_monotonic_time() + _ERROR_LIFETIME_S
 
     def _build_report(self, poll: PollArchiver) -> ArchiverReport:
         repository = self._repository
@@ -132,7 +132,7 @@ class Archiver:
             changes={name: repository.describe_copy(name) for name in names},
             has_more_changes=bool(repository.changed_names),
             running_task=self._task,
-            error=self._error if time.monotonic() < self._error_expiry_time else "",
+            error=self._error if get_monotonic_time() < self._error_expiry_time else "",
             directory=str(repository.directory),
             capacity_bytes=capacity_bytes,
             used_bytes=repository.used_bytes,
@@ -146,6 +146,10 @@ async def run_daemon(context: NodeContext) -> None:
     os.nice(_NICE_INCREMENT)
     psutil.Process().ionice(psutil.IOPRIO_CLASS_BE, _IO_PRIORITY_LEVEL)
     retain_freed_memory()
+    await serve_archive(context)
+
+
+async def serve_archive(context: NodeContext) -> None:
     repository = FileRepository(context.directory)
     repository.load_copies()
     scrubber = Scrubber(repository)

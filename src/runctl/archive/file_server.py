@@ -8,11 +8,22 @@ from typing import NamedTuple
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
+from runctl.archive.tables import reduce_block
+from runctl.archive.trigger_search import search_trigger_files
 from runctl.model.archive import ArchiveFile
-from runctl.model.blocks import compute_blocks_checksum, find_corrupt_fragment
+from runctl.model.blocks import BlockForm, compute_blocks_checksum, find_corrupt_fragment
 from runctl.model.chunks import Blob
 from runctl.model.formats import UnsupportedFormatError
-from runctl.protocol.archive import ArchivedBlocks, FileBytes, ReadArchivedBlocks, ReadArchiveFile, ScrubArchiveFile
+from runctl.model.identifiers import Stream
+from runctl.protocol.archive import (
+    ArchivedBlocks,
+    FileBytes,
+    FindTriggerTicks,
+    ReadArchivedBlocks,
+    ReadArchiveFile,
+    ScrubArchiveFile,
+    TriggerTicks,
+)
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
@@ -38,6 +49,7 @@ class FileServer(Router):
         self._readers: dict[str, _CachedReader] = {}
         self.add(ReadArchiveFile, self._read_bytes)
         self.add(ReadArchivedBlocks, self._read_blocks)
+        self.add(FindTriggerTicks, self._find_trigger_ticks)
         self.add(ScrubArchiveFile, self._start_scrub)
 
     def _get_file(self, name: str) -> ArchiveFile:
@@ -69,7 +81,11 @@ class FileServer(Router):
             path = self._repository.get_path(file.name)
             reader = cached.reader if cached and cached.file is file else Hdf5Reader(path)
             blocks = reader.read_blocks([request.range, *request.next_ranges], min(request.max_bytes, _MAX_READ_BYTES))
+            if request.form is not BlockForm.FULL:
+                blocks = [reduce_block(block, BlockForm.ENTRIES) for block in blocks]
             has_valid_checksums = all(find_corrupt_fragment(block) is None for block in blocks)
+            if request.form is BlockForm.CUT_HEADERS:
+                blocks = [reduce_block(block, request.form) for block in blocks]
             return reader, ArchivedBlocks(blocks, compute_blocks_checksum(blocks)), has_valid_checksums
 
         try:
@@ -85,6 +101,12 @@ class FileServer(Router):
         if not has_valid_checksums and not await self._is_copy_intact(file):
             raise RefusedError(f"this copy of {request.name} is damaged")
         return reply
+
+    async def _find_trigger_ticks(self, _: Connection, request: FindTriggerTicks) -> TriggerTicks:
+        repository = self._repository
+        files = (copy.file for copy in repository.copies.values() if copy.file.stream is Stream.DECISIONS)
+        paths = [(repository.get_path(file.name), file) for file in files if repository.get_published_file(file.name)]
+        return await asyncio.wrap_future(self._executor.submit(search_trigger_files, paths, request))
 
     async def _is_copy_intact(self, file: ArchiveFile) -> bool:
         return await self._scrubber.start_check(file.name) and self._repository.get_published_file(file.name) is file

@@ -13,13 +13,15 @@ from typing import Any, NamedTuple
 
 import h5py
 import numpy as np
-from crc32c import crc32c
 from h5py import h5a, h5d, h5g, h5s
+from numpy.typing import NDArray
 
 from runctl.archive.hdf5_writer import FORMAT_VERSION, get_hdf5_type
 from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, Table, build_data_block
+from runctl.archive.trigger_index import TRIGGER_INDEX_DTYPE, TRIGGER_INDEX_NAME
 from runctl.model.archive import FileRange, build_file_ranges, iterate_log_ranges
 from runctl.model.blocks import Block, LogId, LogRange, build_gap_block
+from runctl.model.checksums import compute_crc32c
 from runctl.model.formats import check_format_version
 from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.identifiers import SlotId, Stream
@@ -64,14 +66,16 @@ class Hdf5Reader:
     def __init__(self, path: Path) -> None:
         self._file = h5py.File(path, "r", locking=False, rdcc_nbytes=0)
         self._file_descriptor: int = self._file.id.get_vfd_handle()
+        self._root = h5g.open(self._file.id, b"/")
         self._open_logs: OrderedDict[LogId, _OpenLog] = OrderedDict()
-        check_format_version(self._file.attrs["format_version"], FORMAT_VERSION, path)
+        check_format_version(_read_integer_attribute(self._root, b"format_version"), FORMAT_VERSION, path)
 
     def close(self) -> None:
         self._file.close()
 
     def read_tick_bounds(self) -> TickRange:
-        return Tick(int(self._file.attrs["start_tick"])), Tick(int(self._file.attrs["stop_tick"]))
+        start_tick, stop_tick = (_read_integer_attribute(self._root, name) for name in (b"start_tick", b"stop_tick"))
+        return Tick(start_tick), Tick(stop_tick)
 
     def read_file_ranges(self, stream: Stream, expected: tuple[FileRange, ...]) -> tuple[FileRange, ...]:
         """Each log costs a seek, so all are read only if the slots or one log of each `expected` range differ."""
@@ -87,6 +91,40 @@ class Hdf5Reader:
         if slots == sorted(log.slot for log in logs) and all(read_log_range(log.slot) == log for log in samples):
             return expected
         return build_file_ranges(map(read_log_range, slots))
+
+    def list_logs(self) -> list[LogId]:
+        slots = h5g.open(self._file.id, b"slots")
+        return [(SlotId(int(slot)), Stream(name.decode())) for slot in slots for name in h5g.open(slots, slot)]
+
+    def read_trigger_index(self) -> Table | None:
+        """Return None if the file has no log of a trigger stream."""
+        if not self._root.links.exists(TRIGGER_INDEX_NAME.encode()):
+            return None
+        table = _read_table(self._root, TRIGGER_INDEX_NAME.encode(), TRIGGER_INDEX_DTYPE)
+        if compute_crc32c(table.view(np.uint8).data) != _read_integer_attribute(
+            self._root, f"{TRIGGER_INDEX_NAME}_crc32c".encode()
+        ):
+            raise DamagedFileError(f"/{TRIGGER_INDEX_NAME} does not match its CRC-32C")
+        return table
+
+    def has_group(self, name: str) -> bool:
+        return bool(self._root.links.exists(name.encode()))
+
+    def read_rows(self, dataset_name: str, rows: slice) -> Any:
+        return self._file[dataset_name][rows]
+
+    def read_attribute(self, name: str) -> Any:
+        return self._file.attrs[name]
+
+    def read_fragment_table(self, slot: SlotId, stream: Stream) -> Table:
+        """The result is shared, so it must not be changed."""
+        return self._open_log(slot, stream).fragments
+
+    def read_payload_into(self, slot: SlotId, stream: Stream, offset: int, target: NDArray[np.uint8]) -> None:
+        if len(target):
+            file_space = (payload := self._open_log(slot, stream).payload).get_space()
+            file_space.select_hyperslab((offset,), target.shape)
+            payload.read(h5s.create_simple(target.shape), file_space, target)
 
     def list_gaps(self, slot: SlotId, stream: Stream) -> list[Gap]:
         return self._open_log(slot, stream).gaps
@@ -148,7 +186,8 @@ class Hdf5Reader:
         group = h5g.open(self._file.id, name.encode())
         fragments = _read_table(group, b"fragments", FRAGMENT_DTYPE)
         gap_table = _read_table(group, b"gaps", GAP_DTYPE)
-        if crc32c(gap_table.tobytes(), crc32c(fragments.tobytes())) != _read_integer_attribute(group, b"tables_crc32c"):
+        checksum = compute_crc32c(gap_table.tobytes(), compute_crc32c(fragments.tobytes()))
+        if checksum != _read_integer_attribute(group, b"tables_crc32c"):
             raise DamagedFileError(f"the tables of {name} do not match tables_crc32c")
         gaps = [Gap(start, end, GapReason(reason.decode())) for start, end, reason in gap_table.tolist()]
         payload = h5d.open(group, b"payload")

@@ -11,15 +11,16 @@ from typing import Any
 
 import h5py
 import numpy as np
-from crc32c import crc32c
 from h5py import h5a, h5d, h5g, h5p, h5s, h5t
 from numpy.typing import NDArray
 
 from runctl.archive.hdf5_output import DeferredErrorFile
 from runctl.archive.tables import FRAGMENT_DTYPE, GAP_DTYPE, get_fragment_table
+from runctl.archive.trigger_index import TRIGGER_INDEX_NAME, TriggerIndexBuilder
 from runctl.model.blocks import Block, LogId
+from runctl.model.checksums import compute_crc32c
 from runctl.model.gaps import Gap, merge_gaps
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import TRIGGER_STREAMS, SlotId, Stream
 from runctl.model.ticks import Tick
 
 FORMAT_VERSION = 1
@@ -63,6 +64,7 @@ class Hdf5Writer:
         self._file.attrs["format_version"] = FORMAT_VERSION
         self._slots_group = self._file.create_group("slots")
         self._logs: dict[LogId, _LogWriter] = {}
+        self._trigger_index: TriggerIndexBuilder | None = None
 
     def append_block(self, block: Block) -> None:
         """Raise ValueError unless `block` starts where its log's previous block ended."""
@@ -72,6 +74,9 @@ class Hdf5Writer:
             group = h5py.Group(h5g.create(self._slots_group.id, name, _LINK_PROPERTIES, properties))
             self._logs[log] = _LogWriter(group, block.start_tick)
         self._logs[log].append_block(block)
+        if block.stream in TRIGGER_STREAMS:
+            self._trigger_index = self._trigger_index or TriggerIndexBuilder()
+            self._trigger_index.add_block(block)
         self._output.raise_write_error()
 
     def finish_log(self, slot: SlotId, stream: Stream) -> None:
@@ -85,8 +90,11 @@ class Hdf5Writer:
         self._file.attrs.update(attributes)
 
     def close(self) -> None:
-        with self._output:
-            self._file.close()
+        with self._output, self._file:
+            if self._trigger_index:
+                table = self._trigger_index.build_table()
+                _write_contiguous_dataset(self._file, TRIGGER_INDEX_NAME, table)
+                _write_integer_attribute(self._file, f"{TRIGGER_INDEX_NAME}_crc32c", compute_crc32c(table.tobytes()))
         self._output.raise_write_error()
 
 
@@ -110,7 +118,7 @@ class _LogWriter:
         table = get_fragment_table(block).copy()
         table["offset"] += self._payload_size
         table_bytes = table.tobytes()
-        self._table_checksum = crc32c(table_bytes, self._table_checksum)
+        self._table_checksum = compute_crc32c(table_bytes, self._table_checksum)
         self._fragments.append_bytes(table_bytes)
         self._payload.append_bytes(block.payload.view)
         self._payload_size += len(block.payload)
@@ -122,7 +130,7 @@ class _LogWriter:
         _write_contiguous_dataset(self._group, "gaps", gaps)
         _write_integer_attribute(self._group, "start_tick", self._start_tick)
         _write_integer_attribute(self._group, "end_tick", self._end_tick)
-        _write_integer_attribute(self._group, "tables_crc32c", crc32c(gaps.tobytes(), self._table_checksum))
+        _write_integer_attribute(self._group, "tables_crc32c", compute_crc32c(gaps.tobytes(), self._table_checksum))
 
 
 class _DatasetWriter:

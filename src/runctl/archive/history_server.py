@@ -28,13 +28,17 @@ class HistoryServer:
 
     async def _read_release_log(self, _: Connection, request: ReadReleaseLog) -> ReleaseLogPage:
         files = self._released_files
-        if request.start_index == 0 or files is None:
-            files = await asyncio.to_thread(read_release_records, self._repository.directory.parent)
-        page = files[request.start_index : request.start_index + _PAGE_SIZE]
+        try:
+            if request.start_index == 0 or files is None:
+                files = await asyncio.to_thread(read_release_records, self._repository.directory.parent)
+            page = files[request.start_index : request.start_index + _PAGE_SIZE]
+            vanished_files = () if page else await self._repository.list_vanished_files()
+        except OSError as error:
+            raise RefusedError(f"cannot read the release log or the manifests: {error}") from error
         self._released_files = files if page else None
         return ReleaseLogPage(
             files=[record.file for record in page],
-            vanished_files=() if page else await self._repository.list_vanished_files(),
+            vanished_files=vanished_files,
             unchecked_indexes=frozenset(index for index, record in enumerate(page) if not record.has_checksum),
         )
 

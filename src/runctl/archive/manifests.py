@@ -10,11 +10,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
-from crc32c import crc32c
 
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.hdf5_writer import FORMAT_VERSION
 from runctl.model.archive import ArchiveFile
+from runctl.model.checksums import compute_crc32c
 from runctl.model.formats import decode_versioned
 
 logger = logging.getLogger(__name__)
@@ -34,7 +34,7 @@ class Manifest(NamedTuple):
 
 def encode_manifest(file: ArchiveFile) -> bytes:
     content = msgspec.json.encode(file)
-    return msgspec.json.encode(_Record(FORMAT_VERSION, msgspec.Raw(content), crc32c(content, FORMAT_VERSION)))
+    return msgspec.json.encode(_Record(FORMAT_VERSION, msgspec.Raw(content), compute_crc32c(content, FORMAT_VERSION)))
 
 
 def decode_manifest(data: bytes, path: Path) -> Manifest | None:
@@ -43,7 +43,7 @@ def decode_manifest(data: bytes, path: Path) -> Manifest | None:
         # A record that passes with this release's seed is not of a later release, even if its version digit is damaged.
         with contextlib.suppress(msgspec.ValidationError):
             record = msgspec.json.decode(data, type=_Record)
-            if record.crc32c == crc32c(bytes(record.file), FORMAT_VERSION):
+            if record.crc32c == compute_crc32c(bytes(record.file), FORMAT_VERSION):
                 return Manifest(msgspec.json.decode(record.file, type=ArchiveFile), has_checksum=True)
         record = decode_versioned(data, _Record, FORMAT_VERSION, path)
         if record.crc32c is None:

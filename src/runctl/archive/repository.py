@@ -10,7 +10,9 @@ import contextlib
 import hashlib
 import logging
 import os
+import re
 import shutil
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import msgspec
@@ -18,8 +20,9 @@ import msgspec
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.manifests import Manifest, correct_from_data_file, decode_manifest, encode_manifest, read_manifest
 from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges, rename_by_content
+from runctl.model.gap_totals import sum_gaps
 from runctl.model.gaps import GapReason, LogGap
-from runctl.node.files import sync_directory, write_file_atomically
+from runctl.node.files import list_own_files, sync_directory, write_file_atomically
 from runctl.protocol.archive import CopyState, FileCopy
 
 logger = logging.getLogger(__name__)
@@ -28,6 +31,10 @@ RELEASE_LOG_NAME = "released.jsonl"
 # A released copy's manifest has this suffix until it is in the release log. Unlike an append, a rename needs no space.
 _RELEASED_SUFFIX = ".released"
 _SUFFIXES = {CopyState.PUBLISHED: "", CopyState.DAMAGED: ".damaged", CopyState.STAGED: WRITING_SUFFIX}
+# An archive file's name. Entries with other names belong to other programs, and are neither read nor deleted.
+_NAME_PATTERN = r"\w[\w-]*\.hdf5"
+# The temporary file of an interrupted `write_file_atomically`.
+_TEMPORARY_MANIFEST_PATTERN = rf"\.{_NAME_PATTERN}\.json\.\w{{8}}"
 # Left free for the other daemons of the server.
 _FILE_SYSTEM_RESERVE_FRACTION = 0.02
 
@@ -47,8 +54,13 @@ def read_release_records(node_directory: Path) -> list[Manifest]:
 
 
 def _read_unlogged_releases(node_directory: Path) -> dict[Path, Manifest]:
-    paths = node_directory.glob(f"manifests/*{_RELEASED_SUFFIX}")
+    directory = node_directory / "manifests"
+    paths = _list_files(directory, _RELEASED_SUFFIX) if directory.exists() else []
     return {path: manifest for path in paths if (manifest := read_manifest(path))}
+
+
+def _list_files(directory: Path, suffix: str) -> list[Path]:
+    return list_own_files(directory, _NAME_PATTERN + re.escape(suffix))
 
 
 class FileRepository:
@@ -58,6 +70,9 @@ class FileRepository:
         self._release_log_path = node_directory / RELEASE_LOG_NAME
         self._lock = asyncio.Lock()
         self._unlogged_releases: dict[Path, ArchiveFile] = {}
+        # The names that tasks are writing, and those of the other unlisted `.writing` files at the latest listing.
+        self._writing_names: list[str] = []
+        self._unfinished_names: set[str] = set()
         self.copies: dict[str, FileCopy] = {}
         # The copies that were added, changed or removed since the controller was last told.
         self.changed_names: set[str] = set()
@@ -74,12 +89,11 @@ class FileRepository:
         # This start may have created the node's directory too.
         for directory in self.directory.parents[:2]:
             sync_directory(directory)
-        unfinished_paths = set(self.directory.glob(f"*{WRITING_SUFFIX}"))
-        for manifest_path in self._manifest_directory.iterdir():
-            if manifest_path.name.startswith("."):
-                # The temporary file of an interrupted `write_file_atomically`.
-                manifest_path.unlink()
-            elif manifest_path.suffix != _RELEASED_SUFFIX and not self._load_initial_copy(manifest_path):
+        unfinished_paths = set(_list_files(self.directory, WRITING_SUFFIX))
+        for path in list_own_files(self._manifest_directory, _TEMPORARY_MANIFEST_PATTERN):
+            path.unlink()
+        for manifest_path in _list_files(self._manifest_directory, ".json"):
+            if not self._load_initial_copy(manifest_path):
                 unfinished_paths.discard(self.get_path(manifest_path.stem, CopyState.STAGED))
         for path in unfinished_paths - {self.get_path(name, copy.state) for name, copy in self.copies.items()}:
             path.unlink()
@@ -88,6 +102,7 @@ class FileRepository:
         for file in self._unlogged_releases.values():
             if file.name not in self.copies and (copy := self._find_copy(file)):
                 self.get_path(file.name, copy.state).unlink()
+        sync_directory(self.directory)
         self._log_releases()
 
     def get_path(self, name: str, state: CopyState = CopyState.PUBLISHED) -> Path:
@@ -115,14 +130,22 @@ class FileRepository:
             return None
 
     def read_losses(self, file: ArchiveFile) -> list[LogGap]:
-        """The result includes `not_requested` ranges, which are lost if a run or dump turns out to request them."""
+        """The result includes `not_requested` ranges, which are lost if a run or dump turns out to request them.
+
+        It has one total for each log's `packet_loss` records.
+        """
+        losses = []
         with contextlib.closing(Hdf5Reader(self.get_path(file.name))) as reader:
-            return [
-                LogGap(slot, stream, gap)
-                for slot, stream, _, _ in iterate_log_ranges(file.stream, file.ranges)
-                for gap in reader.list_gaps(slot, stream)
-                if gap.reason.is_loss or gap.reason is GapReason.NOT_REQUESTED
-            ]
+            for slot, stream, _, _ in iterate_log_ranges(file.stream, file.ranges):
+                gaps = reader.list_gaps(slot, stream)
+                totals = sum_gaps(gap for gap in gaps if gap.reason is GapReason.PACKET_LOSS)
+                losses += [
+                    LogGap(slot, stream, gap)
+                    for gap in gaps + totals
+                    if gap.reason.is_loss or gap.reason is GapReason.NOT_REQUESTED
+                    if gap.lost_ticks or gap.reason is not GapReason.PACKET_LOSS
+                ]
+        return losses
 
     def measure_space(self, limit_bytes: int | None) -> tuple[int, int]:
         """Return the capacity and the free bytes, within `limit_bytes` and what the file system has left."""
@@ -137,6 +160,16 @@ class FileRepository:
         """Raise OSError if the log cannot be read."""
         with contextlib.suppress(FileNotFoundError):
             self._release_log_path.read_bytes()
+
+    @contextlib.asynccontextmanager
+    async def reserve_staged_path(self, name: str) -> AsyncIterator[Path]:
+        """Keep `load_returned_copies` from taking the file for the remainder of a crash."""
+        async with self._lock:
+            self._writing_names.append(name)
+        try:
+            yield self.get_path(name, CopyState.STAGED)
+        finally:
+            self._writing_names.remove(name)
 
     async def stage_copy(self, file: ArchiveFile) -> None:
         """Record the synced and verified data file at the STAGED path."""
@@ -212,7 +245,7 @@ class FileRepository:
         """Return the files that have a manifest, but are not in `copies`."""
 
         def read_manifests(listed_names: set[str]) -> tuple[ArchiveFile, ...]:
-            paths = (path for path in self._manifest_directory.glob("[!.]*.json") if path.stem not in listed_names)
+            paths = (path for path in _list_files(self._manifest_directory, ".json") if path.stem not in listed_names)
             return tuple(manifest.file for manifest in map(read_manifest, paths) if manifest)
 
         async with self._lock:
@@ -227,6 +260,28 @@ class FileRepository:
                 self._set_copy(name, copy)
                 if not is_unchanged:
                     self.set_read_error(name, "it has returned, and has not been checked yet")
+            await self._load_returned_staged_copies()
+
+    async def _load_returned_staged_copies(self) -> None:
+        """Treat a `.writing` file that returns as a start does. Its manifest gets one more listing to return too."""
+        own_names = {
+            *self._writing_names,
+            *(name for name, copy in self.copies.items() if copy.state is CopyState.STAGED),
+        }
+        paths = await asyncio.to_thread(_list_files, self.directory, WRITING_SUFFIX)
+        previous_names = self._unfinished_names
+        self._unfinished_names = {path.name.removesuffix(WRITING_SUFFIX) for path in paths} - own_names
+        for name in sorted(previous_names & self._unfinished_names):
+            if copy := await asyncio.to_thread(self._load_or_delete_staged_file, name):
+                self._set_copy(name, copy)
+
+    def _load_or_delete_staged_file(self, name: str) -> FileCopy | None:
+        if (manifest_path := self._get_manifest_path(name)).exists():
+            copy = self._load_copy(manifest_path)
+            if copy is None or (copy.state is CopyState.STAGED and self._is_complete(copy)):
+                return copy
+        self.get_path(name, CopyState.STAGED).unlink(missing_ok=True)
+        return None
 
     async def restore_manifest(self, file: ArchiveFile) -> None:
         """Describe a data file by its catalogue entry, `file`, if its manifest is missing, malformed or disproved."""
@@ -249,6 +304,8 @@ class FileRepository:
                 await asyncio.to_thread(self.get_path(name, copy.state).unlink, missing_ok=True)
                 self._set_copy(name, None)
                 self.verified_modification_times.pop(name, None)
+                # A data file that outlasted its manifest in a power loss would never be deleted.
+                await asyncio.to_thread(sync_directory, self.directory)
                 await asyncio.to_thread(self._get_manifest_path(name).unlink, missing_ok=True)
                 await asyncio.to_thread(self._log_releases)
 
@@ -263,7 +320,9 @@ class FileRepository:
         write_file_atomically(self._get_manifest_path(file.name), encode_manifest(file))
 
     def _find_unlisted_copies(self, listed_names: set[str]) -> list[tuple[FileCopy, int | None]]:
-        names = {name.removesuffix(_SUFFIXES[CopyState.DAMAGED]) for name in os.listdir(self.directory)} - listed_names
+        suffix = _SUFFIXES[CopyState.DAMAGED]
+        paths = list_own_files(self.directory, f"{_NAME_PATTERN}({re.escape(suffix)})?")
+        names = sorted({path.name.removesuffix(suffix) for path in paths} - listed_names)
         copies = map(self._load_copy, filter(Path.exists, map(self._get_manifest_path, names)))
         return [
             (copy, self.read_modification_time(copy.file.name, copy.state))

@@ -9,11 +9,19 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from runctl.archive.tables import convert_chunks
+from runctl.archive.tables import convert_chunks, reduce_block
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S, LogReader, UnreadableRangeError
 from runctl.model.archive import ArchiveFile
-from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, compute_blocks_checksum, mark_overruns
-from runctl.model.gaps import Gap, GapReason, clip_gaps
+from runctl.model.blocks import (
+    Block,
+    BlockForm,
+    LogId,
+    LogRange,
+    apply_indexed_reasons,
+    build_gap_block,
+    compute_blocks_checksum,
+)
+from runctl.model.gaps import Gap, clip_gaps
 from runctl.model.ticks import Tick, TickRange, find_first_overlap, find_overlap
 from runctl.protocol.archive import FileLocation, LocateArchivedTick, ReadArchivedBlocks
 from runctl.protocol.base import ReplyT, Request
@@ -94,7 +102,14 @@ class DataSource:
 class ReadAhead:
     """The state of one sequential reader of `ranges`, with which one request to an archiver serves many short logs."""
 
-    def __init__(self, logs: Mapping[LogId, "SavedLog"], ranges: Sequence[LogRange], locations: FileLocations) -> None:
+    def __init__(
+        self,
+        logs: Mapping[LogId, "SavedLog"],
+        ranges: Sequence[LogRange],
+        locations: FileLocations,
+        form: BlockForm = BlockForm.FULL,
+    ) -> None:
+        self.form = form
         self._ranges = [
             requested
             for requested in ranges
@@ -178,7 +193,7 @@ class SavedLog:
         log_range = LogRange(self.layout.slot, self.layout.stream, start_tick, end_tick)
         read_ahead = read_ahead or ReadAhead({}, [], {})
         blocks = read_ahead.blocks.pop(log_range, None) or await self._read_current_copy(log_range, read_ahead)
-        return [part for block in blocks for part in mark_overruns(block, self.layout.losses)]
+        return [part for block in blocks for part in apply_indexed_reasons(block, self.layout.losses)]
 
     async def _read_current_copy(self, log_range: LogRange, read_ahead: ReadAhead) -> list[Block]:
         try:
@@ -195,20 +210,22 @@ class SavedLog:
             return await self._read_archive(log_range, read_ahead)
         try:
             reader = self._source.log_reader
-            chunks = await reader.read_chunks(self._layouts, self.layout, start_tick, end_tick, READ_BYTES)
+            chunks = await reader.read_chunks(
+                self._layouts, self.layout, start_tick, end_tick, READ_BYTES, read_ahead.form is BlockForm.CUT_HEADERS
+            )
         except UnreadableRangeError as storage_error:
             try:
                 return await self._read_archive(log_range, read_ahead)
             except ReleasedRangeError:
                 raise storage_error from None
-        return convert_chunks(slot, stream, chunks)
+        return [reduce_block(block, read_ahead.form) for block in convert_chunks(slot, stream, chunks)]
 
     async def _locate_file(self, log_range: LogRange) -> FileLocation:
         slot, stream, start_tick, end_tick = log_range
         located = await self._source.controller.call(LocateArchivedTick(slot, stream, start_tick), QUERY_TIMEOUT_S)
         if loss := located.next_loss:
             if loss.start_tick <= start_tick:
-                block = build_gap_block(slot, stream, self._find_first_gap(start_tick, min(loss.end_tick, end_tick)))
+                block = build_gap_block(slot, stream, self._find_first_gap(*clip_gaps([loss], start_tick, end_tick)))
                 raise LostRangeError(block, located.location.file.name if located.location else None)
             end_tick = min(end_tick, loss.start_tick)
         if located.location is None:
@@ -218,21 +235,21 @@ class SavedLog:
             raise ReleasedRangeError(log_range._replace(end_tick=end_tick))
         return located.location
 
-    def _find_first_gap(self, start_tick: Tick, end_tick: Tick) -> Gap:
+    def _find_first_gap(self, file_loss: Gap) -> Gap:
         """In a range that was lost with its file, ticks that had been lost earlier keep their reason."""
-        losses = self.layout.losses
+        losses, start_tick, end_tick = self.layout.losses, file_loss.start_tick, file_loss.end_tick
         for gap in clip_gaps(losses[find_first_overlap(losses, start_tick, end_tick)], start_tick, end_tick):
             if gap.start_tick == start_tick:
                 return gap
             end_tick = min(end_tick, gap.start_tick)
-        return Gap(start_tick, end_tick, GapReason.STORAGE_LOST)
+        return Gap(start_tick, end_tick, file_loss.reason)
 
     async def _read_archive(self, log_range: LogRange, read_ahead: ReadAhead) -> list[Block]:
         location = read_ahead.find_location(log_range) or await self._locate_file(log_range)
         name, first_range = location.file.name, _clip_to_file(log_range, location.file)
         assert first_range
         next_ranges = read_ahead.list_next_ranges(log_range, location.file)
-        request = ReadArchivedBlocks(name, first_range, ARCHIVE_READ_BYTES, next_ranges)
+        request = ReadArchivedBlocks(name, first_range, ARCHIVE_READ_BYTES, next_ranges, read_ahead.form)
         failures = []
         for copy in sorted(location.copies, key=lambda copy: not copy.is_reachable):
             try:

@@ -4,12 +4,16 @@ from collections.abc import Sequence
 from itertools import groupby
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from runctl.model.blocks import Block, build_gap_block
-from runctl.model.chunks import INDEX_ENTRY, Blob, Chunk
-from runctl.model.gaps import Gap
+from runctl.model.blocks import Block, BlockForm, build_gap_block
+from runctl.model.checksums import compute_crc32c
+from runctl.model.chunks import INDEX_ENTRY, Blob, Chunk, is_stored_gap
+from runctl.model.decisions import get_cut_header
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream
+from runctl.model.ticks import Tick
 
 Table = NDArray[np.void]
 
@@ -28,10 +32,35 @@ def build_data_block(slot: SlotId, stream: Stream, table: Table, payload: bytes 
     return Block(slot, stream, start_tick, end_tick, None, Blob(table.tobytes()), Blob(payload))
 
 
+def list_entries(block: Block) -> list[tuple[Tick, memoryview]]:
+    """Return the start tick and the payload of each non-empty fragment."""
+    if not len(block.payload):
+        return []
+    table, view = get_fragment_table(block), block.payload.view
+    rows = np.flatnonzero(table["size"])
+    columns = (table[name][rows].tolist() for name in ("start_tick", "offset", "size"))
+    return [(tick, view[offset : offset + size]) for tick, offset, size in zip(*columns, strict=True)]
+
+
+def reduce_block(block: Block, form: BlockForm) -> Block:
+    if form is BlockForm.FULL or block.gap_reason:
+        return block
+    table, payload = get_fragment_table(block), block.payload
+    table = table[np.flatnonzero(table["size"])]
+    if form is BlockForm.CUT_HEADERS:
+        headers = [get_cut_header(entry) for _, entry in list_entries(block)]
+        table["size"], table["crc32c"] = list(map(len, headers)), list(map(compute_crc32c, headers))
+        table["offset"] = np.cumsum(table["size"], dtype=np.uint64) - table["size"]
+        payload = Blob(b"".join(headers))
+    return replace(block, table=Blob(table.tobytes()), payload=payload)
+
+
 def convert_chunks(slot: SlotId, stream: Stream, chunks: Sequence[Chunk]) -> list[Block]:
     """Return one block for each maximal sequence of consecutive `chunks` with the same gap reason."""
     blocks = []
-    for reason, group in groupby(chunks, lambda chunk: chunk.gap_reason):
+    for reason, group in groupby(
+        chunks, lambda chunk: GapReason.PACKET_LOSS if is_stored_gap(chunk) else chunk.gap_reason
+    ):
         members = list(group)
         if reason is None:
             blocks.append(build_data_block(slot, stream, *_merge_data_chunks(members)))

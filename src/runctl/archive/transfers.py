@@ -1,4 +1,4 @@
-"""The two ways in which an archiver stages a file: writing it from the logs, and copying it from another archiver.
+"""The two ways in which an archiver stages a file: writing it from logs or other files, and copying it from a peer.
 
 Both sync the file, evict it from the page cache and read it back before they report it.
 """
@@ -9,32 +9,36 @@ import hashlib
 import math
 import os
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import numpy as np
-from crc32c import crc32c
 
 from runctl.archive.disk import RateLimiter, compute_sha256, sync_and_evict
 from runctl.archive.hdf5_reader import DamagedFileError, Hdf5Reader
 from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.archive.repository import FileRepository
-from runctl.archive.source import READ_BYTES, DataSource, SavedLog
+from runctl.archive.source import READ_BYTES, DataSource
+from runctl.archive.source_files import SourceFiles
 from runctl.archive.tables import get_fragment_table
 from runctl.log.reader import READ_TIMEOUT_S, UnreadableRangeError
 from runctl.model.archive import ArchiveFile, build_file_ranges, iterate_log_ranges
-from runctl.model.blocks import Block, LogRange
+from runctl.model.blocks import Block, LogRange, mark_archived
+from runctl.model.checksums import compute_crc32c
 from runctl.model.gaps import Gap, list_skipped_ranges, merge_gaps
-from runctl.model.ticks import TickRange, subtract_ranges
-from runctl.protocol.archive import CopyState, CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
+from runctl.model.ticks import Tick, TickRange, subtract_ranges
+from runctl.protocol.archive import CopyTask, ReadArchiveFile, ScrubArchiveFile, WriteTask
 
 # One large sync at the end of a file would stall every other sync on the same file system.
 _SYNC_INTERVAL_BYTES = 8 * 2**20
 _COPY_READ_BYTES = 4 * 2**20
 # The logs, or the byte ranges of a copy, that are in progress at once, so that reads, writes and syncs overlap.
 _CONCURRENCY = 6
+
+_BlockReader = Callable[[Tick, Tick], Awaitable[list[Block]]]
 
 
 @dataclass
@@ -60,8 +64,8 @@ class LogDigest:
             self.gaps[-1:] = merge_gaps([*self.gaps[-1:], Gap(block.start_tick, block.end_tick, block.gap_reason)])
         table = get_fragment_table(block).copy()
         table["offset"] = 0
-        self.table_checksum = crc32c(table.tobytes(), self.table_checksum)
-        self.payload_checksum = crc32c(block.payload.view, self.payload_checksum)
+        self.table_checksum = compute_crc32c(table.tobytes(), self.table_checksum)
+        self.payload_checksum = compute_crc32c(block.payload.view, self.payload_checksum)
 
     def list_requested_ranges(self) -> list[TickRange]:
         return subtract_ranges([(self.range.start_tick, self.range.end_tick)], list_skipped_ranges(self.gaps))
@@ -84,15 +88,18 @@ class Transfer:
         self.read_error: Exception | None = None
 
     async def stage_file(self, task: WriteTask | CopyTask, free_bytes: float = math.inf) -> None:
-        path = self._repository.get_path(task.name, CopyState.STAGED)
-        try:
-            file = await (self._write_file(task, path) if isinstance(task, WriteTask) else self._copy_file(task, path))
-            if file.size_bytes > free_bytes:
-                raise OSError(errno.ENOSPC, f"size_bytes={file.size_bytes} exceeds the disk's free_bytes={free_bytes}")
-            await self._repository.stage_copy(file)
-        except Exception:
-            path.unlink(missing_ok=True)
-            raise
+        async with self._repository.reserve_staged_path(task.name) as path:
+            try:
+                file = await (
+                    self._write_file(task, path) if isinstance(task, WriteTask) else self._copy_file(task, path)
+                )
+                if file.size_bytes > free_bytes:
+                    cause = f"size_bytes={file.size_bytes} exceeds the disk's free_bytes={free_bytes}"
+                    raise OSError(errno.ENOSPC, cause)
+                await self._repository.stage_copy(file)
+            except Exception:
+                path.unlink(missing_ok=True)
+                raise
 
     async def _write_file(self, task: WriteTask, path: Path) -> ArchiveFile:
         writer = await asyncio.to_thread(Hdf5Writer, path)
@@ -131,7 +138,8 @@ class Transfer:
 
     async def _write_logs(self, task: WriteTask, path: Path, writer: Hdf5Writer) -> list[LogDigest]:
         ranges = sorted(iterate_log_ranges(task.stream, task.ranges))
-        logs = await self._source.open_logs(ranges)
+        logs = {} if task.sources else await self._source.open_logs(ranges)
+        source_files = SourceFiles(task, self._source.peers) if task.sources else None
         digests = list(map(LogDigest.create_empty, ranges))
         remaining = deque(zip(ranges, digests, strict=True))
 
@@ -139,11 +147,16 @@ class Transfer:
             while remaining and self._file_bytes < task.max_bytes:
                 log_range, digest = remaining.popleft()
                 log = logs.get((log_range.slot, log_range.stream))
+                start_tick, end_tick = log_range.start_tick, log_range.end_tick
+                if source_files:
+                    read_blocks: _BlockReader = partial(source_files.read_blocks, log_range.slot)
                 # A log whose replicas are all down would cost a timeout each, and it must not hold up the others.
-                if log is None or not log.has_available_replica(log_range.start_tick):
+                elif log and log.has_available_replica(start_tick):
+                    read_blocks, end_tick = log.read_blocks, min(end_tick, log.layout.find_readable_end(start_tick))
+                else:
                     self.read_error = UnreadableRangeError(f"no storage node that holds {log_range} is available")
                     continue
-                async for block in self._iterate_blocks(log, log_range, task.max_bytes):
+                async for block in self._iterate_blocks(read_blocks, start_tick, end_tick, task.max_bytes):
                     digest.add_block(block)
                     await asyncio.wrap_future(self._writer_thread.submit(writer.append_block, block))
                     await self._pace_writes(path, block.size_bytes)
@@ -163,18 +176,18 @@ class Transfer:
                 worker.cancel()
         return [digest for digest in digests if not digest.is_empty]
 
-    async def _iterate_blocks(self, log: SavedLog, log_range: LogRange, max_file_bytes: int) -> AsyncIterator[Block]:
-        """Yield the prefix of `log_range` that is readable and fits in the file. A file's first block always fits."""
-        position = log_range.start_tick
-        end_tick = min(log_range.end_tick, log.layout.find_readable_end(position))
+    async def _iterate_blocks(
+        self, read_blocks: _BlockReader, position: Tick, end_tick: Tick, max_file_bytes: int
+    ) -> AsyncIterator[Block]:
+        """Yield the prefix of the range that is readable and fits in the file. A file's first block always fits."""
         try:
             while position < end_tick and self._file_bytes < max_file_bytes:
-                for block in await log.read_blocks(position, end_tick):
+                for block in await read_blocks(position, end_tick):
                     self._file_bytes += block.size_bytes
                     if self._file_bytes > max(max_file_bytes, block.size_bytes):
                         return
                     position = block.end_tick
-                    yield block
+                    yield mark_archived(block)
         except UnreadableRangeError as error:
             self.read_error = error
 

@@ -5,10 +5,14 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from runctl.archive.source import LostRangeError, ReadAhead, ReleasedRangeError, SavedLog
-from runctl.archive.tables import get_fragment_table
+from runctl.archive.tables import get_fragment_table, list_entries
 from runctl.log.reader import UnreadableRangeError
 from runctl.model.blocks import FRAGMENT_ROW, Block, find_corrupt_fragment, mark_requested
+from runctl.model.checksums import compute_crc32c
+from runctl.model.chunks import Fragment
+from runctl.model.decisions import Cut, Decision, decode_cut, decode_decision
 from runctl.model.gaps import Gap, GapReason, clip_gaps
+from runctl.model.identifiers import TRIGGER_STREAMS, Stream
 from runctl.model.ticks import Tick, TickRange, find_overlap, subtract_ranges
 
 _MAX_VIOLATIONS_PER_LOG = 10
@@ -21,6 +25,8 @@ class LogVerification:
     payload_bytes: int = 0
     lost_ticks: int = 0
     released_ticks: int = 0
+    # The `violations` that are archived fragments with a loss in the index. The run controller cancels such a loss.
+    outdated_loss_count: int = 0
 
 
 async def verify_log(
@@ -48,6 +54,8 @@ async def verify_log(
             for block in blocks:
                 for problem in check_block(block, position, grid_ticks, indexed_losses):
                     result.violations.append(f"slot={block.slot} stream={block.stream}: {problem}")
+                if block.start_tick < log.layout.trimmed_tick:
+                    result.outdated_loss_count += len(list_disproved_losses(block, indexed_losses))
                 reason = mark_requested(block).gap_reason
                 if reason is not None and reason.is_loss:
                     result.lost_ticks += block.end_tick - block.start_tick
@@ -57,21 +65,28 @@ async def verify_log(
     return result
 
 
+def list_disproved_losses(block: Block, indexed_losses: list[Gap]) -> list[Gap]:
+    """The archive can hold data whose underground replicas were declared lost afterwards, so that is no conflict."""
+    losses = _clip_losses(indexed_losses, block) if block.gap_reason is None else []
+    return [loss for loss in losses if loss.reason is not GapReason.STORAGE_LOST]
+
+
+def _clip_losses(losses: list[Gap], block: Block) -> list[Gap]:
+    bounds = block.start_tick, block.end_tick
+    return clip_gaps(losses[find_overlap(losses, *bounds)], *bounds)
+
+
 def check_block(block: Block, expected_start_tick: Tick, grid_ticks: int, indexed_losses: list[Gap]) -> list[str]:
     problems = []
     if block.start_tick != expected_start_tick:
         problems.append(f"the record after tick={expected_start_tick} starts at tick={block.start_tick}")
-    bounds = block.start_tick, block.end_tick
-    losses = clip_gaps(indexed_losses[find_overlap(indexed_losses, *bounds)], *bounds)
     if block.gap_reason is None:
-        # The archive can hold data whose underground replicas were declared lost afterwards.
-        for loss in losses:
-            if loss.reason is not GapReason.STORAGE_LOST:
-                problems.append(f"tick={loss.start_tick} is both stored and listed as {loss.reason}")
+        for loss in list_disproved_losses(block, indexed_losses):
+            problems.append(f"tick={loss.start_tick} is both stored and listed as {loss.reason}")
         problems += _check_fragments(block, grid_ticks)
-    elif block.gap_reason.is_loss:
-        indexed_ranges = [(loss.start_tick, loss.end_tick) for loss in losses]
-        for start_tick, _ in subtract_ranges([bounds], indexed_ranges):
+    elif block.gap_reason.is_loss and block.gap_reason is not GapReason.PACKET_LOSS:
+        indexed_ranges = [(loss.start_tick, loss.end_tick) for loss in _clip_losses(indexed_losses, block)]
+        for start_tick, _ in subtract_ranges([(block.start_tick, block.end_tick)], indexed_ranges):
             problems.append(f"the {block.gap_reason} record at tick={start_tick} is missing from the loss index")
     return problems
 
@@ -93,4 +108,23 @@ def _check_fragments(block: Block, grid_ticks: int) -> list[str]:
     ]
     if (tick := find_corrupt_fragment(block)) is not None:
         problems.append(f"the payload of the fragment at tick={tick} does not match its CRC-32C")
+    if block.stream in TRIGGER_STREAMS and not problems:
+        problems += _check_trigger_entries(block)
+    return problems
+
+
+def _check_trigger_entries(block: Block) -> list[str]:
+    """Check what the record assembler relies on."""
+    problems = []
+    for tick, payload in list_entries(block):
+        try:
+            entry = decode_cut(payload) if block.stream is Stream.TRIGGERED else decode_decision(payload)
+        except ValueError as error:
+            problems.append(f"the entry at tick={tick} is a {error}")
+            continue
+        decision, parts = entry if isinstance(entry, Cut) else (entry, ())
+        if isinstance(decision, Decision) and not decision.tick <= tick < decision.deadline_tick:
+            problems.append(f"the entry at tick={tick} is outside the lifetime of trigger {decision.id!r}")
+        if any(isinstance(part, Fragment) and compute_crc32c(part.payload) != part.crc32c for part in parts):
+            problems.append(f"a fragment of trigger {decision.id!r} at tick={tick} does not match its CRC-32C")
     return problems

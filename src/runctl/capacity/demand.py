@@ -19,10 +19,14 @@ class Requirement(NamedTuple):
 
 
 class DataPath(NamedTuple):
-    """Node names in order of preference."""
+    """The node names of one lease. The nodeset is in order of preference."""
 
-    writers: tuple[str, ...]
+    writer: str
     nodeset: tuple[str, ...]
+
+
+# Those of a slot's owner and standby, in that order.
+DataPaths = tuple[DataPath, ...]
 
 
 class ResourceUse(NamedTuple):
@@ -44,14 +48,16 @@ def compute_requirements(spec: ClusterSpec, records: Iterable[SlotRecord]) -> di
     # By resource and direction: the load with every rack up (None), and what the loss of each rack adds to it.
     loads: defaultdict[tuple[ResourceId, bool], defaultdict[str | None, float]]
     loads = defaultdict(lambda: defaultdict(float))
-    for path, bytes_per_s in _sum_path_rates(spec, records).items():
-        racks = sorted({spec.nodes_by_name[name].server.rack for name in (*path.writers, *path.nodeset)})
-        for resource, is_outbound, share in _iterate_uses(spec, path, None):
+    for paths, bytes_per_s in _sum_path_rates(spec, records).items():
+        racks = sorted(
+            {spec.nodes_by_name[name].server.rack for path in paths for name in (path.writer, *path.nodeset)}
+        )
+        for resource, is_outbound, share in _iterate_uses(spec, paths, None):
             loads[resource, is_outbound][None] += share * bytes_per_s
             for rack in racks:
                 loads[resource, is_outbound][rack] -= share * bytes_per_s
         for rack in racks:
-            for resource, is_outbound, share in _iterate_uses(spec, path, rack):
+            for resource, is_outbound, share in _iterate_uses(spec, paths, rack):
                 loads[resource, is_outbound][rack] += share * bytes_per_s
     requirements: dict[ResourceId, Requirement] = {}
     for (resource, _), changes in loads.items():
@@ -62,26 +68,26 @@ def compute_requirements(spec: ClusterSpec, records: Iterable[SlotRecord]) -> di
     return requirements
 
 
-def _sum_path_rates(spec: ClusterSpec, records: Iterable[SlotRecord]) -> dict[DataPath, float]:
-    rates: defaultdict[DataPath, float] = defaultdict(float)
+def _sum_path_rates(spec: ClusterSpec, records: Iterable[SlotRecord]) -> dict[DataPaths, float]:
+    rates: defaultdict[DataPaths, float] = defaultdict(float)
     factor, nodes = compute_rate_factor(spec), spec.nodes_by_name
     for record in records:
-        slot, lease = spec.slots_by_id.get(record.slot), record.find_lease(WriterRole.OWNER)
-        if slot and lease and slot.dump_bytes_per_s:
-            writers = (lease.writer, record.find_writer(WriterRole.STANDBY))
-            path = DataPath(
-                tuple(writer.node for writer in writers if writer and writer.node in nodes),
-                tuple(replica.node for replica in lease.nodeset if replica.node in nodes),
+        if (slot := spec.slots_by_id.get(record.slot)) and record.owner and slot.dump_bytes_per_s:
+            paths = tuple(
+                DataPath(lease.writer.node, tuple(replica.node for replica in lease.nodeset if replica.node in nodes))
+                for lease in map(record.find_lease, (WriterRole.OWNER, WriterRole.STANDBY))
+                if lease and lease.writer and lease.writer.node in nodes
             )
-            rates[path] += factor * slot.dump_bytes_per_s
+            rates[paths] += factor * slot.dump_bytes_per_s
     return rates
 
 
-def _iterate_uses(spec: ClusterSpec, path: DataPath, lost_rack: str | None) -> Iterator[ResourceUse]:
-    """Yield a resource for each time that the path's bytes pass it."""
-    writer = next(iter(_list_surviving_nodes(spec, path.writers, lost_rack)), None)
-    if writer is None:
+def _iterate_uses(spec: ClusterSpec, paths: DataPaths, lost_rack: str | None) -> Iterator[ResourceUse]:
+    """Yield a resource for each time that the bytes of the first surviving writer of `paths` pass it."""
+    path = next((path for path in paths if spec.nodes_by_name[path.writer].server.rack != lost_rack), None)
+    if path is None:
         return
+    writer = spec.nodes_by_name[path.writer]
     yield ResourceUse((Resource.LINK, writer.server.name), False, 1.0)
     yield ResourceUse((Resource.CPU, writer.server.name), False, 1.0)
     for replica, share in _list_replica_shares(spec, path.nodeset, lost_rack):

@@ -24,7 +24,9 @@ Requirements = Mapping[ResourceId, Requirement]
 def iterate_node_margins(
     node: NodeSpec, samples: Sequence[RateSample], requirements: Requirements
 ) -> Iterator[ResourceMargin]:
-    for resource in samples[-1].bytes_per_s if samples else ():
+    if not samples:
+        return
+    for resource in samples[-1].bytes_per_s:
         name = node.server.name if resource in SERVER_RESOURCES else node.name
         if requirement := requirements.get((resource, name)):
             yield ResourceMargin(

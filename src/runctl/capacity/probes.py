@@ -16,11 +16,19 @@ import psutil
 
 from runctl.model.capacity import Resource
 from runctl.model.chunks import Blob
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import Address, NodeKind
 from runctl.node.context import NodeContext
-from runctl.protocol.capacity import DiscardData, MeasuredRates, MeasureRates
+from runctl.protocol.capacity import (
+    LINK_CHECK_TIMEOUT_S,
+    CheckLinks,
+    DiscardData,
+    MeasuredRates,
+    MeasureRates,
+    UnreachableAddresses,
+)
 from runctl.transport.connection import Router
 from runctl.transport.errors import RefusedError, TransportError
+from runctl.transport.network import Network
 from runctl.transport.peers import PeerPool
 
 BLOCK_BYTES = 4 * 2**20
@@ -32,6 +40,23 @@ TRANSFER_TIMEOUT_S = 10.0
 def add_probe_handlers(router: Router, context: NodeContext) -> None:
     router.add(DiscardData, lambda *_: None)
     router.add(MeasureRates, lambda _, request: measure_rates(context, request))
+    router.add(CheckLinks, lambda _, request: check_links(context, request))
+
+
+async def check_links(context: NodeContext, request: CheckLinks) -> UnreachableAddresses:
+    async def find_unreachable(network: Network, address: Address) -> Address | None:
+        try:
+            async with asyncio.timeout(LINK_CHECK_TIMEOUT_S):
+                (await network.connect(address)).close()
+        except (TimeoutError, TransportError):
+            return address
+        return None
+
+    addresses = await asyncio.gather(
+        *(find_unreachable(context.frontend_network, address) for address in request.frontends),
+        *(find_unreachable(context.network, address) for address in request.storage_nodes),
+    )
+    return UnreachableAddresses(list(filter(None, addresses)))
 
 
 async def measure_rates(context: NodeContext, request: MeasureRates) -> MeasuredRates:

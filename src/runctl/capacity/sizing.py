@@ -2,19 +2,20 @@
 
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import Struct
 
-from runctl.capacity.placement import SlotLoad, build_candidates, compute_full_share, place_slots
+from runctl.capacity.forecast import find_worst_rack_loss, list_unplaceable_slots
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.health import format_names, format_slots
-from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec, ServerSpec
 
-# For each time that a process receives or sends a byte, and that a storage node stores one.
-READOUT_CPU_S_PER_BYTE = 1.6e-9 / 3
-STORAGE_CPU_S_PER_BYTE = 0.47e-9
+# For each time that a readout process receives or sends a byte, and that a storage node receives or writes one.
+READOUT_CPU_S_PER_BYTE = 1.04e-9 / 2
+RECEIVE_CPU_S_PER_BYTE = 0.78e-9
+WRITE_CPU_S_PER_BYTE = 0.03e-9
 DISK_BYTES_PER_S = 3e9
 LINK_BYTES_PER_S = 100e9 / 8
 # The load at which a look-back is still caught up after a rack loss.
@@ -29,10 +30,13 @@ class Sizing(Struct, frozen=True, kw_only=True):
     disk_count: int
     disk_bytes_per_s: float
     link_count: int
-    # What all links together must send. `link_count` is at least one per server, however little that is.
+    # What all links together must carry, each in its busier direction.
+    # `link_count` is at least one per server, however little that is.
     network_bytes_per_s: float
     link_bytes_per_s: float = LINK_BYTES_PER_S
     storage_bytes: int
+    # One copy of the trigger records, while every type is at its `max_rate_hz`.
+    triggered_bytes_per_s: float = 0.0
 
 
 def compute_sizing(spec: ClusterSpec) -> Sizing:
@@ -41,19 +45,26 @@ def compute_sizing(spec: ClusterSpec) -> Sizing:
     storage_factor = _compute_spare_factor(storage_racks)
     read_bytes_per_s = bytes_per_s * _compute_spare_factor(_sum_rack_capacities(spec.servers)) / UTILIZATION
     stored_bytes_per_s = bytes_per_s * spec.replica_count * storage_factor / UTILIZATION
-    readout_cores = read_bytes_per_s * (1 + spec.replica_count) * READOUT_CPU_S_PER_BYTE
+    local_fraction = _compute_local_fraction(spec.servers)
+    remote_copy_count = spec.replica_count - local_fraction
+    readout_cores = read_bytes_per_s * (1 + remote_copy_count) * READOUT_CPU_S_PER_BYTE
+    storage_cores = stored_bytes_per_s * (
+        remote_copy_count / spec.replica_count * RECEIVE_CPU_S_PER_BYTE + WRITE_CPU_S_PER_BYTE
+    )
     data_servers = [server for server in spec.servers if server.slot_capacity or NodeKind.STORAGE in server.roles]
-    network_bytes_per_s = read_bytes_per_s * spec.replica_count + stored_bytes_per_s
+    # A server with disks receives each byte that it stores, from a front-end or a writer, and sends less than that.
+    network_bytes_per_s = (1 - local_fraction) * read_bytes_per_s * spec.replica_count + stored_bytes_per_s
     link_count = max(len(data_servers), math.ceil(network_bytes_per_s / LINK_BYTES_PER_S))
     return Sizing(
         dump_bytes_per_s=bytes_per_s,
-        core_count=max(len(data_servers), math.ceil(readout_cores + stored_bytes_per_s * STORAGE_CPU_S_PER_BYTE)),
+        core_count=max(len(data_servers), math.ceil(readout_cores + storage_cores)),
         disk_count=max(spec.replica_count + 1, math.ceil(stored_bytes_per_s / DISK_BYTES_PER_S)),
         # A writer uses one copyset at a time. It leaves a disk that has too much work, so none needs a second slot.
         disk_bytes_per_s=max(DISK_BYTES_PER_S, *(slot.dump_bytes_per_s / UTILIZATION for slot in spec.slots)),
         link_count=link_count,
         network_bytes_per_s=network_bytes_per_s,
         storage_bytes=sum(size for _, size in _iterate_required_capacities(spec)),
+        triggered_bytes_per_s=sum(spec.triggered_bytes_per_s.values()),
     )
 
 
@@ -67,11 +78,10 @@ def _iterate_required_capacities(spec: ClusterSpec) -> Iterator[tuple[NodeSpec, 
 def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
     if any(server.bandwidth_bytes_per_s for server in spec.servers) and (slots := list_unplaceable_slots(spec)):
         yield f"slots {format_slots(slots)} fit the slot_capacity and bandwidth_bytes_per_s of no server"
-    for slots, servers in _iterate_slot_groups(spec):
-        capacities = _sum_rack_capacities(servers)
-        ((rack, lost_count),) = capacities.most_common(1)
-        if (remaining_count := capacities.total() - lost_count) < len(slots):
-            yield f"losing rack {rack} leaves capacity for only {remaining_count} of slots {format_slots(slots)}"
+    if loss := find_worst_rack_loss(spec):
+        yield f"losing rack {loss.rack} would leave no capacity for {format_count(len(loss.unplaced_slots), 'slot')}"
+    if slots := [slot.slot for slot in spec.slots if spec.triggered_bytes_per_s[slot.slot] > slot.dump_bytes_per_s]:
+        yield f"at max_rate_hz, the trigger records of slots {format_slots(slots)} exceed the rate of a dump"
     nodes = spec.list_nodes(NodeKind.STORAGE)
     if len(nodes) < sizing.disk_count:
         yield f"the file has {format_count(len(nodes), 'storage disk')}, and needs {sizing.disk_count}"
@@ -88,29 +98,10 @@ def iterate_sizing_warnings(spec: ClusterSpec, sizing: Sizing) -> Iterator[str]:
         yield f"the readout and storage servers have {core_count:g} cpus, and need {sizing.core_count}"
 
 
-def list_unplaceable_slots(
-    spec: ClusterSpec, unavailable_servers: Container[str] = (), excluded_slots: Container[SlotId] = ()
-) -> list[SlotId]:
-    """Return the slots that the controllers' placement leaves without an owner, even if it may move all others."""
-    loads = [
-        SlotLoad(slot.slot, slot.dump_bytes_per_s, cabled_servers=spec.cabled_servers.get(slot.slot))
-        for slot in spec.slots
-        if slot.slot not in excluded_slots
-    ]
-    nodes = [node for node in spec.list_nodes(NodeKind.READOUT) if node.server.name not in unavailable_servers]
-    placement = place_slots(loads, build_candidates((node, compute_full_share(node)) for node in nodes))
-    return [load.slot for load in loads if load.slot not in placement]
-
-
-def _iterate_slot_groups(spec: ClusterSpec) -> Iterator[tuple[list[SlotId], Iterable[ServerSpec]]]:
-    """Yield all servers and those of each `placement`, with the slots that no other server can read."""
-    yield list(spec.slots_by_id), spec.servers
-    slots_by_cabling: dict[frozenset[str], list[SlotId]] = {}
-    for slot, names in spec.cabled_servers.items():
-        slots_by_cabling.setdefault(names, []).append(slot)
-    for names in slots_by_cabling:
-        slots = [slot for cabling, group in slots_by_cabling.items() if cabling <= names for slot in group]
-        yield slots, [spec.servers_by_name[name] for name in sorted(names)]
+def _compute_local_fraction(servers: Sequence[ServerSpec]) -> float:
+    """Return the share of the slots whose first copy stays on their writer's server."""
+    local_capacity = sum(server.slot_capacity for server in servers if NodeKind.STORAGE in server.roles)
+    return local_capacity / max(1, sum(server.slot_capacity for server in servers))
 
 
 def _sum_rack_capacities(servers: Iterable[ServerSpec]) -> Counter[str]:

@@ -1,5 +1,6 @@
 """Commands for the file catalogue."""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,7 @@ from runctl.cli.options import RequestIdOption, SearchOption, create_client
 from runctl.cli.output import print_result, print_table
 from runctl.cli.progress import show_transfer_progress
 from runctl.model.formatting import format_bytes, format_count
+from runctl.model.health import format_names
 
 NamesArgument = Annotated[list[str] | None, typer.Argument(metavar="[FILE]...", help="Names from `get files`.")]
 RunsOption = Annotated[list[int] | None, typer.Option(metavar="N", help="Every file of this run. Repeatable.")]
@@ -52,26 +54,32 @@ def download_files(
     if not (names or run or dump):
         raise BadInputError("give file names, --run N or --dump N")
     client = create_client()
-    groups = {f"run {number}": client.list_files(run_number=number) for number in run or ()}
-    # A later `mark-copied --dump` would also mark the files that are missing now, and `release` would delete them.
-    incomplete_numbers = []
-    for number in dump or ():
+    queries = {f"run {number}": partial(client.list_files, run_number=number) for number in run or ()}
+    queries |= {f"dump {number}": partial(client.list_files, dump_number=number) for number in dump or ()}
+    # A later `mark-copied` or `release` of a run or dump would also select the files that are missing now.
+    groups, incomplete_labels = {}, []
+    for label, list_group in queries.items():
         try:
-            groups[f"dump {number}"] = client.list_files(dump_number=number, require_archived=True)
+            groups[label] = list_group(require_archived=True)
         except (CommandRefusedError, UnavailableError):
-            groups[f"dump {number}"] = client.list_files(dump_number=number)
-            incomplete_numbers.append(number)
+            groups[label] = list_group()
+            incomplete_labels.append(label)
     files = [client.get_file(name) for name in names or ()]
     for label, group in groups.items():
         if not group:
             raise CommandRefusedError(f"{label} has no archive files: it is released, or not archived yet")
+        if names := [file.name for file in group if file.overlapping_files]:
+            raise CommandRefusedError(
+                f"{format_names(names)} of {label} share ticks with other files, so fragments could be copied twice; "
+                "try again once they have been rewritten, or download them by name"
+            )
         files += group
     with show_transfer_progress("Downloading") as on_progress:
         report = client.download_files(files, output, on_progress)
-    if incomplete_numbers:
+    if incomplete_labels:
         raise CommandRefusedError(
-            f"downloaded {format_count(len(report.files), 'file')}, but dump {incomplete_numbers[0]} is not known to "
-            "be completely archived; repeat this command until it succeeds, before `runctl mark-copied`"
+            f"downloaded {format_count(len(report.files), 'file')}, but {incomplete_labels[0]} is not known to be "
+            "completely archived; repeat this command until it succeeds, before `runctl mark-copied` or `release`"
         )
     summary = f"Checked the SHA-256 of {format_count(len(report.files), 'file')} with {format_bytes(report.size_bytes)}"
     print_result(
@@ -102,7 +110,7 @@ def release_files(
     force: Annotated[
         bool,
         typer.Option(
-            "--force", help="Release a real dump without a recorded copy, or skip a check that cannot be made."
+            "--force", help="Release files that lack a required off-site mark, or skip a check that cannot be made."
         ),
     ] = False,
     request_id: RequestIdOption = None,

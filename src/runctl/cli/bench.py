@@ -17,9 +17,11 @@ from runctl.model.formatting import format_bytes
 DEFAULT_NOISE_DURATION = "30m"
 DEFAULT_FAULT_COUNT = 100
 _NAME_HELP = (
-    "rack-loss, leader-rack-loss, no-control-rack-loss, process-kill, row-loss, peer-rack-loss, "
-    "slow-server, loaded-rack-loss, overload, noise, chaos, transitions or throughput."
+    "rack-loss, leader-rack-loss, no-control-rack-loss, two-rack-loss, process-kill, row-loss, peer-rack-loss, "
+    "slow-server, cpu-shortage, loaded-rack-loss, real-rate, overload, noise, chaos, triggers, transitions or "
+    "throughput."
 )
+_CEILING_NOTE = "These figures are a CPU ceiling: with --storage {storage}, no payload is written to a disk."
 _TRIAL_COLUMNS = (
     "peak_unsaved_age_s",
     "min_ring_headroom_s",
@@ -82,9 +84,26 @@ def run_bench(
         bool | None,
         typer.Option(
             "--control-plane/--no-control-plane",
-            help="slow-server: whether the controllers and etcd run during the fault. Default: each in turn.",
+            help="Whether the controllers and etcd run during the fault. "
+            "Default: each in turn for slow-server, and they do for two-rack-loss.",
         ),
     ] = None,
+    storage: Annotated[
+        str | None,
+        typer.Option(
+            metavar="MEDIUM", help="real-rate: disk, or tmpfs or checksum, which give a CPU ceiling. Default: checksum."
+        ),
+    ] = None,
+    fast_slot_count: Annotated[
+        int | None, typer.Option("--fast-slots", min=1, max=12, help="real-rate: the number of fast slots. Default: 6.")
+    ] = None,
+    fast_bytes_per_s: Annotated[
+        int | None,
+        typer.Option(
+            "--slot-rate", min=10**7, max=10**10, help="real-rate: a fast slot's bytes per second. Default: 1.7 GB/s."
+        ),
+    ] = None,
+    has_no_fault: Annotated[bool, typer.Option("--no-fault", help="real-rate: no rack loses power.")] = False,
     overrides: OverridesOption = None,
     directory: Annotated[
         Path,
@@ -92,6 +111,7 @@ def run_bench(
     ] = Path("/var/tmp"),
 ) -> None:
     """Run a benchmark on simulated clusters. The exit code is 1 after a loss, a broken promise or a healthy move."""
+    from runctl.sim.bench import real_rate
     from runctl.sim.bench.runner import run_benchmark
     from runctl.sim.documents import parse_override
 
@@ -119,6 +139,7 @@ def run_bench(
         has_control_plane=has_control_plane,
         trigger_program=trigger_program,
         burst_count=burst_count or 0,
+        real_rate_options=real_rate.Options(storage, fast_slot_count, fast_bytes_per_s, has_fault=not has_no_fault),
         parent_directory=directory,
         report_progress=print_notice,
     )
@@ -147,4 +168,5 @@ def _format_result(result: dict[str, Any]) -> str:
         for trial in result["trials"]
         for violation in (*trial["audit_violations"], *trial.get("violations", ()))
     ]
-    return "\n\n".join([format_fields(conditions), table, format_fields(summary), *violations])
+    notes = [_CEILING_NOTE.format(**conditions)] if conditions.get("is_cpu_ceiling") else []
+    return "\n\n".join([format_fields(conditions), table, format_fields(summary), *notes, *violations])

@@ -98,10 +98,16 @@ def check_config(path: ConfigFileOption) -> None:
             f"  {format_count(sizing.core_count, 'core')}",
             f"  {format_count(sizing.disk_count, 'disk')} of {format_rate(sizing.disk_bytes_per_s)}",
             f"  {format_bytes(sizing.storage_bytes)} of disk space",
-            f"  {format_count(sizing.link_count, 'link')} that together send {format_rate(sizing.network_bytes_per_s)}",
+            f"  {format_count(sizing.link_count, 'link')} with a total of {format_rate(sizing.network_bytes_per_s)}",
         ]
     else:
         lines.append("Declare the front-ends' raw_bytes_per_s to see how many cores, disks and links it needs.")
+    if sizing.triggered_bytes_per_s:
+        limits = ", ".join(f"{item.name} {item.max_rate_hz:g} Hz" for item in spec.trigger_types)
+        lines.append(
+            f"At max_rate_hz ({limits}), trigger records take {format_rate(sizing.triggered_bytes_per_s)}, "
+            f"or {format_bytes(sizing.triggered_bytes_per_s * 86400)} a day for each copy."
+        )
     lines += (f"Warning: {warning}." for warning in warnings)
     print_result({**result, "required": asdict(sizing), "warnings": warnings}, "\n".join(lines))
 

@@ -29,21 +29,30 @@ from runctl.cli.output import (
     print_result,
     print_table,
 )
-from runctl.cli.runs import format_missing_data
+from runctl.cli.runs import format_lost_ticks, format_missing_data
 from runctl.model.formatting import format_slot_time
 from runctl.model.health import format_slots
 from runctl.model.ticks import to_seconds
 
 MAX_NOTICE_BYTES = 2**20
 _PROGRESS_INTERVAL_S = 1.0
+
+
+def _format_state(dump: DumpInfo) -> str:
+    return "unreadable" if dump.is_unreadable and dump.state is DumpState.CAPTURING else dump.state
+
+
 _DUMP_COLUMNS: list[Column[DumpInfo]] = [
     "number",
-    "state",
+    ("state", _format_state),
     ("drill", lambda dump: dump.is_drill),
     "start_time",
     ("length_s", lambda dump: to_seconds(dump.stop_tick - dump.start_tick)),
     ("progress", lambda dump: None if dump.progress is None else f"{dump.progress:.1%}"),
-    "system_lost_ticks",
+    (
+        "system_lost_ticks",
+        lambda dump: format_lost_ticks(dump.system_lost_ticks, dump.is_loss_known, dump.is_loss_estimated),
+    ),
     "alert_late_ticks",
     "pending_ticks",
     ("clamped", lambda dump: dump.is_clamped),
@@ -101,11 +110,12 @@ def describe_dump(
 ) -> None:
     """Show the completeness report of a dump."""
     client = create_client()
-    while (dump := client.get_dump(number)).state is DumpState.CAPTURING and wait:
+    while (dump := client.get_dump(number)).state is DumpState.CAPTURING and wait and not dump.is_unreadable:
         progress = "progress unknown" if dump.progress is None else f"{dump.progress:.1%} captured"
-        print_notice(f"Dump {number}: {progress}, {format_slot_time(dump.lost_ticks)} lost")
+        loss = f"{format_slot_time(dump.lost_ticks)} lost" if dump.is_loss_known else "loss unknown"
+        print_notice(f"Dump {number}: {progress}, {loss}")
         time.sleep(_PROGRESS_INTERVAL_S)
-    fields = dump.model_dump(exclude={"alerts", "exclusions", "losses"})
+    fields = dump.model_dump(exclude={"alerts", "exclusions", "losses"}) | {"state": _format_state(dump)}
     fields["run_types"] = [f"{module}={run_type or 'no run'}" for module, run_type in dump.run_types.items()]
     format_dump_tick = build_tick_formatter(dump.start_tick, dump.start_time)
     alerts = format_table(

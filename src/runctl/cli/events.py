@@ -10,6 +10,7 @@ from runctl.cli.options import (
     RequestIdOption,
     SearchOption,
     SinceOption,
+    UntilOption,
     create_client,
     parse_optional_time,
 )
@@ -23,7 +24,7 @@ _RunFilter = Annotated[int | None, typer.Option("--run", metavar="N", help="Only
 
 def list_events(
     since: SinceOption = None,
-    until: Annotated[str | None, typer.Option(metavar="T", help="The end of the range, written like --since.")] = None,
+    until: UntilOption = None,
     limit: LimitOption = None,
     kind: Annotated[str | None, typer.Option(help="Only events of this kind.")] = None,
     run_number: _RunFilter = None,

@@ -4,14 +4,17 @@ import os
 import shutil
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from runctl.api.errors import NotFoundError
+from runctl.api.errors import BadInputError, NotFoundError
 from runctl.cli.options import GLOBAL_OPTIONS, ConfigFileOption
 from runctl.cli.output import format_table, print_result
 from runctl.model.formatting import format_count
+
+if TYPE_CHECKING:
+    from runctl.install.doctor import CheckResult
 
 DEFAULT_BUNDLE_DIRECTORY = Path("/etc/runctl")
 
@@ -75,9 +78,11 @@ def start_agent(
     from runctl.install.bundles import load_bundle
 
     bundle = load_bundle(bundle_directory, data_directory)
-    if run_agent(bundle.server.name, bundle.spec, bundle.data_directory, bundle.credentials_directory):
+    is_module = sys.argv[0].endswith(".py")
+    program = (sys.executable, "-m", "runctl") if is_module else (sys.argv[0],)
+    if run_agent(bundle.server.name, bundle.spec, bundle.data_directory, bundle.credentials_directory, program=program):
         # Executing the script by its original path follows a symbolic link that now points to another release.
-        command = [sys.executable, *sys.orig_argv[1:]] if sys.argv[0].endswith(".py") else sys.argv
+        command = [sys.executable, *sys.orig_argv[1:]] if is_module else sys.argv
         os.execv(command[0], command)
 
 
@@ -85,6 +90,12 @@ def run_doctor(
     bundle_directory: BundleOption = DEFAULT_BUNDLE_DIRECTORY,
     data_directory: DataDirectoryOption = None,
     frontend: Annotated[str | None, typer.Option(metavar="HOST:PORT", help="Check only this front-end.")] = None,
+    key_path: Annotated[
+        Path | None, typer.Option("--key", metavar="FILE", help="With this frontend.key, that check needs no bundle.")
+    ] = None,
+    settings_path: Annotated[
+        Path | None, typer.Option("--file", "-f", metavar="FILE", help="With --key: the front-end's YAML file.")
+    ] = None,
 ) -> None:
     """Check this server's ports, disk, clock, etcd, peers and front-ends. Without a bundle, check the API servers."""
     import asyncio
@@ -92,15 +103,21 @@ def run_doctor(
     from runctl.client.settings import CONFIG_VARIABLE, load_client_settings
     from runctl.install import doctor
     from runctl.install.bundles import load_bundle
+    from runctl.node.credentials import FRONTEND_KEY_FILE, read_keys
 
-    if bundle_directory != DEFAULT_BUNDLE_DIRECTORY or bundle_directory.exists() or data_directory or frontend:
+    if key_path or settings_path:
+        results = _check_frontend_alone(frontend, key_path, settings_path)
+    elif frontend and bundle_directory == DEFAULT_BUNDLE_DIRECTORY and not bundle_directory.exists():
+        raise BadInputError(f"{bundle_directory} does not exist; pass --key with frontend.key, or --bundle")
+    elif bundle_directory != DEFAULT_BUNDLE_DIRECTORY or bundle_directory.exists() or data_directory or frontend:
         bundle = load_bundle(bundle_directory, data_directory)
         addresses = {str(slot.frontend): slot.frontend for slot in bundle.spec.slots}
         if frontend is not None and frontend not in addresses:
             raise NotFoundError.from_name("front-end address", frontend, addresses)
         results = [] if frontend else list(doctor.check_server(bundle))
         selected = [addresses[frontend]] if frontend else bundle.spec.list_cabled_frontends(bundle.server.name)
-        results += asyncio.run(doctor.check_frontends(bundle, selected))
+        keys = read_keys(bundle.credentials_directory / FRONTEND_KEY_FILE)
+        results += asyncio.run(doctor.check_frontends(bundle.spec, keys, selected))
     elif GLOBAL_OPTIONS.config_path or os.environ.get(CONFIG_VARIABLE):
         results = list(doctor.check_api_servers(load_client_settings(GLOBAL_OPTIONS.config_path)))
     else:
@@ -112,3 +129,26 @@ def run_doctor(
     print_result({"ok": is_ok, "checks": results}, format_table(results, ["check", "result", "detail"]))
     if not is_ok:
         raise typer.Exit(1)
+
+
+def _check_frontend_alone(
+    frontend: str | None, key_path: Path | None, settings_path: Path | None
+) -> "list[CheckResult]":
+    """Without `settings_path`, the front-end must have the default grid and ring depth."""
+    import asyncio
+
+    from runctl.cli.frontend import load_frontend_settings, read_key_option
+    from runctl.install import doctor
+    from runctl.model.addresses import parse_address
+    from runctl.model.spec import ClusterSpec
+
+    if settings_path:
+        settings = load_frontend_settings(settings_path)
+    elif not frontend:
+        raise BadInputError("with --key, pass --frontend HOST:PORT or --file")
+    try:
+        address = parse_address(frontend or settings.address)
+    except ValueError as error:
+        raise BadInputError(str(error)) from error
+    spec = doctor.build_frontend_spec(settings, address) if settings_path else ClusterSpec(name="")
+    return asyncio.run(doctor.check_frontends(spec, read_key_option(key_path), [address]))

@@ -99,7 +99,7 @@ def _select_commands(arguments: Sequence[str]) -> list[str]:
             return [prefix]
         if subcommands := _list_subcommands(prefix):
             return subcommands
-    return [] if "--version" in arguments else list(COMMANDS)
+    return [] if {"--version", "--protocol-version"}.intersection(arguments) else list(COMMANDS)
 
 
 def _list_subcommands(prefix: str) -> list[str]:
@@ -145,9 +145,21 @@ def _print_version(is_requested: bool) -> None:
         raise typer.Exit
 
 
+def _print_protocol_version(is_requested: bool) -> None:
+    """The agents of earlier releases run this before a rolling restart, so its output must not change."""
+    if is_requested:
+        from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
+
+        print(DAEMON_PROTOCOL_VERSION)
+        raise typer.Exit
+
+
 def _store_root_options(
     client_config_path: _ConfigOption = None,
     is_json_output: _JsonOption = False,
+    protocol_version: Annotated[
+        bool, typer.Option("--protocol-version", callback=_print_protocol_version, hidden=True)
+    ] = False,
     version: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
 ) -> None:
     _store_global_options(client_config_path, is_json_output)

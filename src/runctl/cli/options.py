@@ -27,6 +27,7 @@ RequestIdOption = Annotated[
 SinceOption = Annotated[
     str | None, typer.Option("--since", metavar="T", help="An ISO 8601 time (UTC by default), or an age such as 8h.")
 ]
+UntilOption = Annotated[str | None, typer.Option(metavar="T", help="The end of the range, written like --since.")]
 LimitOption = Annotated[int | None, typer.Option("--limit", metavar="N", help="Only the newest N.")]
 SearchOption = Annotated[str | None, typer.Option("--search", metavar="TEXT", help="Only those that have every word.")]
 BeforeNumberOption = Annotated[int | None, typer.Option("--before", metavar="N", help="Only numbers below N.")]

@@ -1,7 +1,6 @@
 """Commands for supervised processes."""
 
 import contextlib
-import sys
 import time
 from operator import attrgetter
 from typing import TYPE_CHECKING, Annotated
@@ -9,15 +8,14 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from runctl.api.errors import (
-    BadInputError,
     CommandFailedError,
     OutcomeUnknownError,
     UnavailableError,
     translate_late_refusals,
 )
-from runctl.api.schemas.processes import DEFAULT_LINE_COUNT, ProcessOutput, RollingRestartInfo
-from runctl.cli.options import GLOBAL_OPTIONS, RequestIdOption, create_client
-from runctl.cli.output import escape_controls, print_json, print_notice, print_result, print_table, remove_color_codes
+from runctl.api.schemas.processes import RollingRestartInfo
+from runctl.cli.options import RequestIdOption, create_client
+from runctl.cli.output import print_notice, print_result, print_table
 from runctl.model.health import format_names
 from runctl.model.identifiers import NodeKind
 
@@ -49,38 +47,6 @@ def resolve_process(
 ) -> None:
     """List the current addresses of a process's ready replicas."""
     print_table(create_client().resolve_process(process, port_name), ["replica", "server", "port_name", "host", "port"])
-
-
-def print_logs(
-    process: Annotated[str, typer.Argument(help="A name from `runctl get processes`, or agent-SERVER.")],
-    follow: Annotated[bool, typer.Option("--follow", "-f", help="Keep printing, also across restarts.")] = False,
-    lines: Annotated[int, typer.Option("--lines", "-n", metavar="N", help="The last N lines.")] = DEFAULT_LINE_COUNT,
-) -> None:
-    """Print a process's standard output and standard error."""
-    if follow and GLOBAL_OPTIONS.is_json:
-        raise BadInputError("--json prints one value, so it cannot be combined with --follow")
-    client = create_client()
-    page = client.read_process_output(process, line_count=lines)
-    if GLOBAL_OPTIONS.is_json:
-        print_json(page)
-        return
-    _write_output(page)
-    while follow:
-        time.sleep(POLL_INTERVAL_S)
-        try:
-            page = client.read_process_output(process, cursor=page.cursor)
-            _write_output(page)
-        except UnavailableError as error:
-            print_notice(f"Retrying: {error}")
-
-
-def _write_output(page: ProcessOutput) -> None:
-    """A pipe or a file gets the process's exact bytes. A terminal gets no colors, and other controls as escapes."""
-    if sys.stdout.isatty():
-        sys.stdout.write(escape_controls(remove_color_codes(page.text).replace("\r\n", "\n")))
-    else:
-        sys.stdout.buffer.write(page.to_bytes())
-    sys.stdout.flush()
 
 
 def restart_process(

@@ -17,8 +17,19 @@ from runctl.cli.output import (
     print_result,
     print_table,
 )
-from runctl.model.formatting import format_duration
+from runctl.cli.triggers import describe_statistics
+from runctl.model.control import UNKNOWN_GENERATION
+from runctl.model.formatting import format_count, format_duration
 from runctl.model.ticks import to_seconds
+
+
+def format_lost_ticks(tick_count: int, is_loss_known: bool, is_estimated: bool) -> int | str:
+    if is_estimated:
+        return f"{'' if is_loss_known else '>='}~{tick_count}"
+    if is_loss_known:
+        return tick_count
+    return f">={tick_count}" if tick_count else "unknown"
+
 
 RUN_COLUMNS: list[Column[RunInfo]] = [
     "number",
@@ -27,7 +38,7 @@ RUN_COLUMNS: list[Column[RunInfo]] = [
     ("type", lambda run: run.run_type),
     "start_time",
     ("length_s", lambda run: run.stop_tick and to_seconds(run.stop_tick - run.start_tick)),
-    "lost_ticks",
+    ("lost_ticks", lambda run: format_lost_ticks(run.lost_ticks, run.is_loss_known, run.is_loss_estimated)),
     "pending_ticks",
     "tag",
     "operator",
@@ -84,12 +95,14 @@ def describe_run(number: int) -> None:
     client = create_client()
     run = client.get_run(number)
     format_run_tick = build_tick_formatter(run.start_tick, run.start_time)
-    fields = run.model_dump(exclude={"exclusions", "losses", "process_absences"})
+    fields = run.model_dump(exclude={"exclusions", "losses", "process_absences", "triggers"})
+    fields |= describe_statistics(run.triggers) if run.triggers else {}
     fields["pauses"] = [f"{format_run_tick(start)} to {format_run_tick(stop) or 'now'}" for start, stop in run.pauses]
     fields["config_changes"] = [
         f"generation {change.generation} at {format_run_tick(change.tick)}" for change in run.config_changes
     ]
-    fields["configuration"] = f"runctl get config --generation {run.config_generation}"
+    is_known = run.config_generation != UNKNOWN_GENERATION
+    fields["configuration"] = f"runctl get config --generation {run.config_generation}" if is_known else "unknown"
     print_result(run, format_fields(fields) + _format_absences(run) + format_missing_data(run.exclusions, run.losses))
 
 
@@ -134,6 +147,11 @@ def list_gaps(
         return
     gaps = create_client().list_gaps(run, dump, slots=slot_ids, start_tick=start_tick, end_tick=end_tick)
     columns: list[Column[GapInfo]] = ["slot", "stream", "start_tick", "end_tick", "reason"]
-    print_table(gaps, [*columns, ("length_s", lambda gap: to_seconds(gap.end_tick - gap.start_tick)), "is_open"])
+    print_table(gaps, [*columns, ("length_s", lambda gap: to_seconds(gap.missing_ticks)), "is_open"])
+    if count := sum(gap.is_estimated for gap in gaps):
+        print_notice(
+            f"length_s is an estimate in {format_count(count, 'packet_loss row')}, because only a part of a total is "
+            "listed; `runctl export` has the exact gaps."
+        )
     if (run, dump, start) == (None, None, None) and all(gap.start_tick for gap in gaps):
         print_notice("Only the period of the latest runs and dumps is listed; use --from or --to for earlier ones.")

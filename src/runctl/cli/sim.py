@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from runctl.sim.cluster import SimulatedCluster
     from runctl.sim.documents import Document
 
-_PROFILE_HELP = "small, lab, large, production, two-cells or peer."
+_PROFILE_HELP = "small, six-racks, lab, large, production, two-cells, peer or real-rate."
 _TARGET_HELP = "site/NAME, row/NAME, rack/NAME, server/NAME, process/NAME, module/NAME (its front-ends) or all."
 
 DirectoryOption = Annotated[Path, typer.Option("--directory", metavar="DIR", help="The cluster's directory.")]

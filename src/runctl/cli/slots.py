@@ -41,7 +41,10 @@ def list_slots(
         "standby_server",
         "storage_servers",
     ]
-    print_table(slots, [*columns, ("rate", _format_rate), "unsaved_age_s", "ring_headroom_s"])
+    columns += [("rate", _format_rate), "unsaved_age_s", "ring_headroom_s"]
+    if any(slot.age_s for slot in slots):
+        columns.append("age_s")
+    print_table(slots, columns)
 
 
 def describe_server(name: str) -> None:

@@ -12,10 +12,12 @@ from runctl.api.errors import UnavailableError
 from runctl.api.schemas.status import ClusterStatus
 from runctl.cli.options import GLOBAL_OPTIONS, create_client
 from runctl.cli.output import format_fields, format_table, format_value, print_json, print_notice
+from runctl.cli.triggers import describe_statistics
 from runctl.model.formatting import format_bytes
 from runctl.model.health import Health, format_slots
 
 _WATCH_INTERVAL_S = 1.0
+_RACK_COUNTS: dict[int | None, str] = {0: "no further rack", 1: "any one rack, but not two", 2: "any two racks"}
 _COLORS = {Health.HEALTHY: "green", Health.AT_RISK: "yellow", Health.DEGRADED: "red"}
 
 
@@ -82,17 +84,25 @@ def format_status(status: ClusterStatus) -> str:
         lines.append(f"  {typer.style(label, fg=_COLORS[condition.health])}: {format_value(condition.cause)}")
         lines.append(f"    remedy: {format_value(condition.remedy)}")
     lines += ["", format_table(status.partitions, ["name", "state", "health", "run_number", "modules"]), ""]
+    for partition in status.partitions:
+        if partition.triggers:
+            descriptions = describe_statistics(partition.triggers).items()
+            labelled = {f"Run {partition.run_number} {name.replace('_', ' ')}": text for name, text in descriptions}
+            lines += [format_fields(labelled), ""]
     if status.followers:
         lines += [format_table(status.followers, ["name", "slot_count", "lag_s"]), ""]
     exclusions = (
         f"{format_slots(exclusion.slots)} ({exclusion.operator}: {exclusion.reason})" for exclusion in status.exclusions
     )
+    rings = [f"{format_slots(entry.slots)} ({entry.server})" for entry in status.server_rings]
     fields = {
         "Dump in progress": _describe_dump(status),
         "Excluded slots": "; ".join(exclusions),
+        **({"Rings lost with a server": "; ".join(rings)} if rings else {}),
         "Data rate": None if status.bytes_per_s is None else f"{format_bytes(status.bytes_per_s)}/s",
         "Unsaved age (s)": status.max_unsaved_age_s,
         "Ring headroom (s)": status.min_ring_headroom_s,
+        "Survives the loss of": _RACK_COUNTS.get(status.tolerated_rack_loss_count),
         "Unacknowledged alarms": status.unacknowledged_alarm_count,
         "Active controller": status.active_controller,
         "Cell controllers": ", ".join(server or "none" for server in status.cell_controllers) or None,

@@ -15,7 +15,7 @@ def report_uptime(start: FromOption = None, end: ToOption = None) -> None:
     report = client.report_uptime(parse_optional_tick(start), parse_optional_tick(end))
     columns: list[Column[UptimeInfo]] = [
         ("module", lambda row: row.module or "(detector)"),
-        ("live_slot_time", lambda row: f"{row.live_fraction:.3%}"),
+        ("live_slot_time", lambda row: f"{'~' if row.is_estimated else ''}{row.live_fraction:.3%}"),
         ("all_slots_live", lambda row: f"{row.all_live_fraction:.3%}"),
         (f"meets_{report.goal:.0%}", lambda row: row.meets_goal),
         ("downtime_slot_s", lambda row: [f"{cause}={seconds:.1f}" for cause, seconds in row.downtime_slot_s.items()]),

@@ -1,17 +1,20 @@
 """Client methods that send an alert, to every API server at once: any one of them may be cut off from the slots."""
 
+import math
 import queue
 import shlex
 import threading
 import time
 from collections.abc import Callable, Sequence
 from datetime import datetime
+from functools import cached_property
 
 import httpx
 
 from runctl.api.errors import ApiError, OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.base import generate_request_id
 from runctl.api.schemas.dumps import AlertRequest, AlertResult, ClockReading
+from runctl.client.arrival_time import measure_arrival_time
 from runctl.client.base import (
     INITIAL_PROBE_TIMEOUT_S,
     MAX_PROBE_TIMEOUT_S,
@@ -24,16 +27,58 @@ from runctl.model.ticks import Tick, to_ticks
 
 # An alert is retried for this many failover timeouts, which by default is longer than the ring.
 _ALERT_TIMEOUT_FACTOR = 3
+# If the cluster's clock is less certain than this, it is read once more.
+_MAX_CLOCK_UNCERTAINTY_S = 0.25
+# The clocks drift apart by a few milliseconds in this time.
+_READING_LIFETIME_S = 30.0
 
 # Takes the endpoint, the method, the target, the body and the probe timeout.
 RequestSender = Callable[[str, str, str, bytes | None, float], httpx.Response]
 
 
+class ClockOffset:
+    """Bounds on the cluster's clock minus this machine's monotonic clock. Its wall clock may be wrong.
+
+    The server has read its clock at some time between a request and its reply's arrival. The server or the network
+    may have stalled in that interval, so only further readings can narrow the bounds.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._min_ticks = self._max_ticks = 0
+        self._expiry_time = -math.inf
+
+    def get_bounds(self, now: float) -> tuple[int, int] | None:
+        """Return the latest result of `add_reading`, unless it has expired."""
+        with self._lock:
+            return (self._min_ticks, self._max_ticks) if now < self._expiry_time else None
+
+    def add_reading(self, tick: Tick, request_time: float, reply_time: float) -> tuple[int, int]:
+        """Return the lowest and the highest offset that fit this reading and the recent ones."""
+        min_ticks, max_ticks = tick - to_ticks(reply_time), tick - to_ticks(request_time)
+        with self._lock:
+            # Disjoint bounds show a step of the clock, or the small difference between two servers.
+            if reply_time < self._expiry_time and min_ticks <= self._max_ticks and self._min_ticks <= max_ticks:
+                min_ticks, max_ticks = max(min_ticks, self._min_ticks), min(max_ticks, self._max_ticks)
+            if reply_time >= self._expiry_time or (min_ticks, max_ticks) != (self._min_ticks, self._max_ticks):
+                self._expiry_time = reply_time + _READING_LIFETIME_S
+            self._min_ticks, self._max_ticks = min_ticks, max_ticks
+        return min_ticks, max_ticks
+
+
 class AlertBroadcast:
     """One alert. Every attempt carries the detector time at which this object was created, however late it arrives."""
 
-    def __init__(self, send_request: RequestSender, path: str, parameters: dict[str, object], content: bytes) -> None:
+    def __init__(
+        self,
+        send_request: RequestSender,
+        clock_offset: ClockOffset,
+        path: str,
+        parameters: dict[str, object],
+        content: bytes,
+    ) -> None:
         self._issued_time = time.monotonic()
+        self._clock_offset = clock_offset
         self._send_request = send_request
         self._path = path
         self._parameters = parameters | {"request_id": generate_request_id()}
@@ -100,11 +145,18 @@ class AlertBroadcast:
         return AlertResult.model_validate_json(response.content)
 
     def _fetch_issued_tick(self, endpoint: str, probe_timeout_s: float) -> None:
-        """This machine's wall clock may be wrong, so the tick follows from the first reading of the cluster's clock."""
-        response = self._send_request(endpoint, "GET", "/clock", None, probe_timeout_s)
-        age_ticks = to_ticks(time.monotonic() - self._issued_time)
-        if response.is_success and (present_tick := ClockReading.model_validate_json(response.content).present_tick):
-            self._parameters.setdefault("issued_tick", max(0, present_tick - age_ticks))
+        """The lowest possible tick is used, so that the window has the whole look-back."""
+        for is_last_reading in (False, True):
+            request_time = time.monotonic()
+            response = self._send_request(endpoint, "GET", "/clock", None, probe_timeout_s)
+            reply_time = max(request_time, measure_arrival_time(response))
+            present_tick = response.is_success and ClockReading.model_validate_json(response.content).present_tick
+            if not present_tick or "issued_tick" in self._parameters:
+                return
+            min_ticks, max_ticks = self._clock_offset.add_reading(present_tick, request_time, reply_time)
+            if is_last_reading or max_ticks - min_ticks <= to_ticks(_MAX_CLOCK_UNCERTAINTY_S):
+                self._parameters.setdefault("issued_tick", max(0, to_ticks(self._issued_time) + min_ticks))
+                return
 
 
 def merge_results(results: list[AlertResult]) -> AlertResult:
@@ -119,6 +171,10 @@ def _is_refusal(error: Exception) -> bool:
 
 
 class AlertMethods(ClientBase):
+    @cached_property
+    def _clock_offset(self) -> ClockOffset:
+        return ClockOffset()
+
     def send_alert(
         self,
         alert_id: str | None = None,
@@ -153,7 +209,7 @@ class AlertMethods(ClientBase):
         return self.get("/clock", ClockReading)
 
     def _broadcast_alert(self, path: str, parameters: dict[str, object], content: bytes, remedy: str) -> AlertResult:
-        broadcast = AlertBroadcast(self._send_request, path, parameters, content)
+        broadcast = AlertBroadcast(self._send_request, self._clock_offset, path, parameters, content)
         try:
             return broadcast.send_to_all(
                 self._endpoints, self._reload_endpoints, _ALERT_TIMEOUT_FACTOR * self.failover_timeout_s

@@ -92,7 +92,7 @@ class ArchiveMethods(ClientBase):
         force: bool = False,
         request_id: str | None = None,
     ) -> ReleaseResult:
-        """Without `force`, it is refused if a real dump has no recorded off-site copy, or a check cannot be made."""
+        """Without `force`, it is refused if a file lacks a required off-site mark, or a check cannot be made."""
         body = build_command(
             ReleaseRequest,
             request_id,

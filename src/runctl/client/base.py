@@ -27,13 +27,16 @@ from runctl.api.errors import (
     InternalError,
     NotFoundError,
     OutcomeUnknownError,
+    RequestExpiredError,
     UnauthenticatedError,
     UnavailableError,
 )
 from runctl.api.schemas.base import API_PREFIX, PARTIAL_HEADER, TRY_NEXT_HEADER, CommandRequest, RequestModel
+from runctl.api.schemas.tokens import Identity
 from runctl.client.probes import SharedProbe
 from runctl.client.settings import ClientSettings, load_client_settings, resolve_settings_path
 from runctl.client.tls_socket import BatchingTlsSocket
+from runctl.model.history import join_request_id, split_request_id
 
 CommandT = TypeVar("CommandT", bound=CommandRequest)
 ResponseT = TypeVar("ResponseT")
@@ -51,8 +54,8 @@ _PROBE_INTERVAL_S = 0.25
 RETRY_INTERVAL_S = 0.2
 # Any other refusal follows from the request alone, so every attempt gets it.
 _STATE_DEPENDENT_ERRORS = (UnauthenticatedError, CommandRefusedError, NotFoundError)
-# Those of them that a server does not store under the request ID.
-_UNRECORDED_ERRORS = (UnauthenticatedError,)
+# The refusals that a server does not store under the request ID.
+_UNRECORDED_ERRORS = (UnauthenticatedError, RequestExpiredError)
 
 
 def build_command(request_type: type[CommandT], request_id: str | None, **fields: Any) -> CommandT:
@@ -135,20 +138,36 @@ class ClientBase:
         is_idempotent: bool = False,
     ) -> ResponseT:
         """Send a command. After an unknown outcome it is resent only if it is a CommandRequest or `is_idempotent`."""
-        can_resend = is_idempotent or isinstance(body, CommandRequest)
+        if isinstance(body, CommandRequest):
+            return _decode_response(self._send_command(path, body, timeout_s), response_type)
         request_content = body if isinstance(body, bytes) else body.model_dump_json().encode()
-        inconclusive_errors = _UNRECORDED_ERRORS if isinstance(body, CommandRequest) else _STATE_DEPENDENT_ERRORS
-        try:
+        remedy = "It is safe to repeat the command" if is_idempotent else "Check its effect before repeating it"
+        with _explain_unknown_outcome(remedy):
             content = self._send_with_failover(
-                "POST", path, request_content, timeout_s, can_resend, inconclusive_errors
+                "POST", path, request_content, timeout_s, is_idempotent, _STATE_DEPENDENT_ERRORS
             )
-        except OutcomeUnknownError as error:
-            if isinstance(body, CommandRequest):
-                remedy = f"Repeat the command with --request-id {body.request_id}"
-            else:
-                remedy = "It is safe to repeat the command" if can_resend else "Check its effect before repeating it"
-            raise OutcomeUnknownError(f"the outcome of the command is unknown: {error}. {remedy}") from error
         return _decode_response(content, response_type)
+
+    def _send_command(self, path: str, body: CommandRequest, timeout_s: float) -> bytes:
+        """Give `body` the present history position, unless it has that of an earlier attempt."""
+        is_new = body.history_position is None
+        deadline = time.monotonic() + self.failover_timeout_s
+        while True:
+            if is_new:
+                position = self.get("/identity", Identity).history_position
+                _, body.history_position = split_request_id(join_request_id(body.request_id, position))
+            content = body.model_copy(update={"request_id": body.full_request_id}).model_dump_json().encode()
+            try:
+                with _explain_unknown_outcome(f"Repeat the command with --request-id {body.full_request_id}"):
+                    return self._send_with_failover("POST", path, content, timeout_s, True, _UNRECORDED_ERRORS)
+            except RequestExpiredError as error:
+                if not is_new:
+                    raise
+                # The store was recovered after the position was read, and no attempt has been applied.
+                body.history_position = None
+                if time.monotonic() > deadline:
+                    raise UnavailableError("etcd has just been recovered; repeat the command") from error
+                time.sleep(RETRY_INTERVAL_S)
 
     def _send_with_failover(
         self,
@@ -249,6 +268,16 @@ class ClientBase:
             if error and not future.done():
                 raise httpx.ReadTimeout(f"probe failed: {error}") from error
         return future.result()
+
+
+@contextlib.contextmanager
+def _explain_unknown_outcome(remedy: str) -> Iterator[None]:
+    try:
+        yield
+    except RequestExpiredError:
+        raise
+    except OutcomeUnknownError as error:
+        raise OutcomeUnknownError(f"the outcome of the command is unknown: {error}. {remedy}") from error
 
 
 def build_target(path: str, parameters: QueryParameters) -> str:

@@ -16,6 +16,7 @@ from runctl.client.status import StatusMethods
 from runctl.client.storage import StorageMethods
 from runctl.client.store import StoreMethods
 from runctl.client.tokens import TokenMethods
+from runctl.client.triggers import TriggerMethods
 
 
 class Client(
@@ -35,5 +36,6 @@ class Client(
     StorageMethods,
     StoreMethods,
     TokenMethods,
+    TriggerMethods,
 ):
     """A synchronous client of the HTTP API. Its methods raise the errors of `runctl.api.errors`."""

@@ -1,75 +1,62 @@
-"""Client methods that read saved data."""
+"""Client methods that verify, export and follow saved data."""
 
+import contextlib
 import importlib
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from runctl.api.errors import UnavailableError
 from runctl.api.schemas.data import DataSelection, ExportReport, LogPosition, ReadPlan, VerificationReport
-from runctl.client.base import LONG_OPERATION_TIMEOUT_S, ClientBase
-from runctl.model.blocks import Block, LogRange, SavedFragment, decode_blocks, iterate_records, raise_epochs
+from runctl.client.base import LONG_OPERATION_TIMEOUT_S
+from runctl.client.log_reads import LogReadMethods
+from runctl.client.trigger_records import FINALITY_MARGIN_S, POLL_INTERVAL_S, TriggerRecordMethods
+from runctl.model.blocks import Block, LogRange, SavedFragment, iterate_records, raise_epochs
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
-from runctl.model.ticks import MAX_TICK
+from runctl.model.ticks import MAX_TICK, to_seconds
 
 logger = logging.getLogger(__name__)
 
 # Receives the completed fraction, and the payload bytes so far.
 ProgressCallback = Callable[[float, int], None]
-# The signature of `read_logs`.
-LogReader = Callable[[Sequence[LogRange]], list[Block]]
 
 _MIN_SLOTS_PER_REQUEST = 600
 _MAX_VERIFICATION_REQUESTS = 50
 _FOLLOW_WAIT_S = 5.0
-_TAKEOVER_WAIT_S = 10.0
+# The interval grows with the wait, because a plan of many slots is expensive.
+_MIN_PLAN_INTERVAL_S, _MAX_PLAN_INTERVAL_S = 0.1, 2.0
 # Longer than a failover or a look-back keeps a range pending.
 _LIVE_PENDING_TIMEOUT_S = 15.0
 # After a page of this size, more data is probably saved already.
 _BACKLOG_PAGE_BYTES = 2**20
 
 
-class DataMethods(ClientBase):
+class DataMethods(LogReadMethods, TriggerRecordMethods):
     def plan_export(self, selection: DataSelection) -> ReadPlan:
         return self.get("/export", ReadPlan, selection.model_dump())
 
-    def read_log(self, log_range: LogRange, wait_s: float = 0.0, include_pending: bool = False) -> list[Block]:
-        """Return a saved prefix of `log_range`. It is empty if nothing is saved within `wait_s`.
+    def wait_for_data(self, selection: DataSelection) -> ReadPlan:
+        """Return the plan of `selection` once its range has ended, and each of its ticks is saved or lost.
 
-        With `include_pending`, the prefix is one `pending` block if its start is pending and a later tick is saved.
+        It outlasts a failover or an outage that begins meanwhile.
         """
-        slot, stream, start_tick, end_tick = log_range
-        parameters = {"stream": stream.value, "start_tick": str(start_tick), "end_tick": str(end_tick)}
-        options = {"wait_s": wait_s, "include_pending": include_pending}
-        return list(decode_blocks(self.get_bytes(f"/slots/{slot}/log", {**parameters, **options})))
-
-    def read_logs(self, ranges: Sequence[LogRange]) -> list[Block]:
-        """Return a non-empty prefix of the concatenation of the saved `ranges`.
-
-        One request reads as many of them as have ascending slots and the same stream and ticks. The first may
-        have another start_tick.
-        """
-        first, *others = ranges
-        slots, start_tick = [first.slot], (others[0] if others else first).start_tick
-        for slot, *fields in others:
-            if slot <= slots[-1] or fields != [first.stream, start_tick, first.end_tick]:
-                break
-            slots.append(slot)
-        ticks = {"start_tick": start_tick, "resume_tick": first.start_tick, "end_tick": first.end_tick}
-        body = self.get_bytes("/data", {"slots": format_slots(slots), "stream": first.stream.value, **ticks})
-        # A controller that has just taken over reports a lower saved_tick until the owners report to it.
-        if blocks := list(decode_blocks(body)) or self.read_log(first, _TAKEOVER_WAIT_S):
-            return blocks
-        raise UnavailableError(f"the controller no longer reports {first} as saved; try again")
+        start_time = time.monotonic()
+        plan = self.plan_export(selection)
+        selection = selection.resolve_dump(plan)
+        while not plan.is_final or plan.count_pending_ticks():
+            time.sleep(min(_MIN_PLAN_INTERVAL_S + (time.monotonic() - start_time) / 50, _MAX_PLAN_INTERVAL_S))
+            with contextlib.suppress(UnavailableError):
+                plan = self.plan_export(selection)
+        return plan
 
     def verify_data(self, selection: DataSelection, on_progress: ProgressCallback | None = None) -> VerificationReport:
         """Have the API server read and check every stored byte of `selection`."""
-        plan = self.plan_export(selection)
+        plan = self._wait_for_trigger_streams(selection)
         slots = sorted({log.slot for log in plan.logs})
         batch_size = max(_MIN_SLOTS_PER_REQUEST, len(slots) // _MAX_VERIFICATION_REQUESTS)
         report = VerificationReport()
@@ -77,11 +64,24 @@ class DataMethods(ClientBase):
         for index in range(batch_count):
             # Each batch spans all files, so that every archiver reads.
             batch = slots[index::batch_count]
-            parameters = selection.model_dump() | {"slots": format_slots(batch)}
+            parameters = selection.resolve_dump(plan).model_dump() | {"slots": format_slots(batch)}
             report.add_report(self.get("/verify", VerificationReport, parameters, timeout_s=LONG_OPERATION_TIMEOUT_S))
             if on_progress:
                 on_progress((index + 1) / batch_count, report.payload_bytes)
+        if report.ok and plan.record.get("trigger_tail_ticks") and selection == DataSelection(run=plan.number):
+            totals = self.get_trigger_totals(plan.record["number"])
+            report.record_count, report.incomplete_record_count = totals.record_count, totals.incomplete_count
         return report
+
+    def _wait_for_trigger_streams(self, selection: DataSelection) -> ReadPlan:
+        """They continue for the ring's depth after a run's stop, and would be reported as pending until then."""
+        plan = self.plan_export(selection)
+        if tail_ticks := plan.record.get("trigger_tail_ticks"):
+            deadline = time.monotonic() + to_seconds(tail_ticks) + FINALITY_MARGIN_S
+            while plan.record.get("stop_tick") and not plan.record.get("is_settled") and time.monotonic() < deadline:
+                time.sleep(POLL_INTERVAL_S)
+                plan = self.plan_export(selection)
+        return plan
 
     def export_data(
         self,
@@ -90,8 +90,11 @@ class DataMethods(ClientBase):
         on_progress: ProgressCallback | None = None,
         *,
         can_fork: bool = False,
+        wait: bool = False,
     ) -> ExportReport:
         """Write one HDF5 file per module in `output_directory`, which is created if needed.
+
+        With `wait`, begin only when the selection has ended and has no pending tick.
 
         `can_fork` saves the start-up of the worker processes (journal/archive-throughput.md). It is off because a fork
         can deadlock while another thread holds a lock. Set it in a program without other threads.
@@ -102,7 +105,7 @@ class DataMethods(ClientBase):
             if can_fork:
                 # The workers inherit NumPy and h5py.
                 executor.submit(importlib.import_module, "runctl.client.export_module")
-            plan = self.plan_export(selection)
+            plan = self.wait_for_data(selection) if wait else self.plan_export(selection)
         from runctl.client.export import Export
 
         export = Export(plan, self.settings, self.read_logs, on_progress, can_fork)

@@ -1,9 +1,11 @@
 """Downloads one archive file. It has its final name only once it is synced and matches the catalogue's SHA-256."""
 
+import contextlib
 import fcntl
 import hashlib
 import os
-from collections.abc import Callable
+import secrets
+from collections.abc import Callable, Iterator
 from io import BufferedRandom
 from pathlib import Path
 
@@ -14,6 +16,33 @@ from runctl.node.files import sync_directory
 
 PARTIAL_SUFFIX = ".partial"
 _REQUEST_BYTES = 16 * 2**20
+
+
+@contextlib.contextmanager
+def _open_partial_file(partial_path: Path) -> Iterator[BufferedRandom]:
+    """Yield a file to which no other download appends. Raise BlockingIOError if another one has locked it.
+
+    Some file systems have no locks. The file then has a name of its own until the download ends.
+    """
+    with partial_path.open("a+b") as output:
+        try:
+            fcntl.flock(output, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise
+        except OSError:
+            pass
+        else:
+            yield output
+            return
+    private_path = partial_path.with_suffix(f".{secrets.token_hex(4)}{PARTIAL_SUFFIX}")
+    try:
+        with contextlib.suppress(FileNotFoundError):
+            partial_path.rename(private_path)
+        with private_path.open("a+b") as output:
+            yield output
+    finally:
+        with contextlib.suppress(FileNotFoundError):
+            private_path.rename(partial_path)
 
 
 class Download:
@@ -47,9 +76,8 @@ class Download:
                 )
 
     def _complete_partial_file(self, path: Path) -> None:
-        partial_path = Path(f"{path}{PARTIAL_SUFFIX}")
-        with partial_path.open("a+b") as output:
-            fcntl.flock(output, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with _open_partial_file(Path(f"{path}{PARTIAL_SUFFIX}")) as output:
+            partial_path = Path(output.name)
             # The earlier attempt's bytes, or one archiver's copy, may be damaged.
             for server in [None, *(copy.server for copy in self._file.copies)]:
                 if self._append_missing_bytes(output, server) == self._file.sha256:

@@ -1,8 +1,9 @@
-"""Client methods for the event log and the logbook."""
+"""Client methods for the event log, incidents and the logbook."""
 
 from datetime import datetime
 
 from runctl.api.schemas.events import DEFAULT_ROW_LIMIT, AddNoteRequest, EventInfo, LogbookNote
+from runctl.api.schemas.incidents import IncidentReport
 from runctl.client.base import ClientBase, build_command
 from runctl.client.paging import collect_pages
 
@@ -29,6 +30,10 @@ class EventMethods(ClientBase):
             return self.get("/events", list[EventInfo], {**page, **filters})
 
         return collect_pages(read_page, DEFAULT_ROW_LIMIT if limit is None and since is None else limit)
+
+    def report_incidents(self, since: datetime | None = None, until: datetime | None = None) -> IncidentReport:
+        """Explain the failovers, delays and losses that the running writers remember, without a control plane."""
+        return self.get("/incidents", IncidentReport, {"since": since, "until": until})
 
     def list_notes(
         self,

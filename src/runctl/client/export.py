@@ -8,14 +8,14 @@ import hashlib
 import os
 import secrets
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.data import DataSelection, ExportReport, ReadPlan
-from runctl.client.data import LogReader
 from runctl.client.export_progress import WrittenBlock
 from runctl.client.export_workers import run_workers
+from runctl.client.log_reads import LogReader
 from runctl.client.settings import ClientSettings
 from runctl.model.archive import WRITING_SUFFIX
 from runctl.model.health import format_slots
@@ -52,22 +52,8 @@ class Export:
         plan = self._plan
         modules = sorted({log.module for log in plan.logs})
         paths = [output_directory.absolute() / build_file_name(plan, selection, module) for module in modules]
-        temporary_paths = [Path(f"{path}.{secrets.token_hex(4)}{WRITING_SUFFIX}") for path in paths]
-        try:
-            _refuse_existing_files(paths)
-            output_directory.mkdir(parents=True, exist_ok=True)
+        with publish_files(output_directory, paths) as temporary_paths:
             self._write_modules(dict(zip(modules, temporary_paths, strict=True)))
-            _refuse_existing_files(paths)
-            for temporary_path, path in zip(temporary_paths, paths, strict=True):
-                temporary_path.rename(path)
-            sync_directory(output_directory)
-        except (OSError, RuntimeError) as error:
-            # h5py raises RuntimeError when it cannot flush a file.
-            raise CommandRefusedError(f"cannot write to {output_directory}: {error}") from error
-        finally:
-            for temporary_path in temporary_paths:
-                with contextlib.suppress(OSError):
-                    temporary_path.unlink()
         return ExportReport(
             files=list(map(str, paths)),
             start_tick=plan.start_tick,
@@ -78,6 +64,7 @@ class Export:
             pending_ticks=plan.count_pending_ticks(),
             corrupt_fragment_count=self._corrupt_fragment_counts.total(),
             corrupt_slots=sorted(self._corrupt_fragment_counts),
+            omits_trigger_records=any(run.get("trigger_tail_ticks") for run in plan.record.get("runs", [plan.record])),
         )
 
     def _write_modules(self, paths: dict[str, Path]) -> None:
@@ -105,14 +92,38 @@ def build_file_name(plan: ReadPlan, selection: DataSelection, module: str) -> st
     """The name shows every way in which the file is less than the module's whole run or dump."""
     parts = [plan.kind if plan.number is None else f"{plan.kind}{plan.number:06d}", module]
     if selection.slots is not None:
-        label = format_slots(log.slot for log in plan.logs if log.module == module)
-        is_short = len(label) <= _MAX_SLOT_LABEL_LENGTH
-        parts.append(f"slots{label if is_short else hashlib.sha256(label.encode()).hexdigest()[:8]}")
-    if selection.start_tick is not None or selection.end_tick is not None or not plan.is_final:
+        parts.append(build_slots_label(log.slot for log in plan.logs if log.module == module))
+    if (selection.start_tick, selection.end_tick, selection.first_s) != (None, None, None) or not plan.is_final:
         parts.append(f"ticks{plan.start_tick}-{plan.stop_tick}")
     if plan.count_pending_ticks():
         parts.append("pending")
     return "_".join(parts) + ".hdf5"
+
+
+def build_slots_label(slots: Iterable[SlotId]) -> str:
+    label = format_slots(slots)
+    return f"slots{label if len(label) <= _MAX_SLOT_LABEL_LENGTH else hashlib.sha256(label.encode()).hexdigest()[:8]}"
+
+
+@contextlib.contextmanager
+def publish_files(output_directory: Path, paths: list[Path]) -> Iterator[list[Path]]:
+    """Yield a temporary path for each of `paths`. Rename them all if the body returns, and delete them otherwise."""
+    temporary_paths = [Path(f"{path}.{secrets.token_hex(4)}{WRITING_SUFFIX}") for path in paths]
+    try:
+        _refuse_existing_files(paths)
+        output_directory.mkdir(parents=True, exist_ok=True)
+        yield temporary_paths
+        _refuse_existing_files(paths)
+        for temporary_path, path in zip(temporary_paths, paths, strict=True):
+            temporary_path.rename(path)
+        sync_directory(output_directory)
+    except (OSError, RuntimeError) as error:
+        # h5py raises RuntimeError when it cannot flush a file.
+        raise CommandRefusedError(f"cannot write to {output_directory}: {error}") from error
+    finally:
+        for temporary_path in temporary_paths:
+            with contextlib.suppress(OSError):
+                temporary_path.unlink()
 
 
 def _refuse_existing_files(paths: list[Path]) -> None:

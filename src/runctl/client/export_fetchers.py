@@ -15,12 +15,12 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from runctl.client.bulk_transport import BulkTransport
-from runctl.client.data import DataMethods
+from runctl.client.log_reads import LogReadMethods
 from runctl.client.settings import ClientSettings
 from runctl.model.blocks import Block, LogRange, decode_blocks, encode_blocks
 
 
-class _BulkClient(DataMethods):
+class BulkClient(LogReadMethods):
     def _create_transport(self, tls_context: SSLContext) -> BulkTransport:
         return BulkTransport(tls_context)
 
@@ -91,7 +91,7 @@ def _run_fetcher(
             connection.close()
         # The fetchers prefer different API servers, each of which is limited by one core too.
         endpoints = settings.endpoints[endpoint_index:] + settings.endpoints[:endpoint_index]
-        client = _BulkClient(replace(settings, endpoints=endpoints))
+        client = BulkClient(replace(settings, endpoints=endpoints))
         while ranges := channel.messages.recv():
             try:
                 blocks = client.read_logs(ranges)

@@ -1,6 +1,7 @@
 """Client methods for supervised processes."""
 
 from collections.abc import Iterable
+from datetime import datetime
 
 from runctl.api.schemas.base import CommandRequest
 from runctl.api.schemas.processes import (
@@ -14,6 +15,13 @@ from runctl.api.schemas.processes import (
     RollingRestartInfo,
 )
 from runctl.client.base import ClientBase, build_command, quote_segment
+from runctl.client.output_lines import (
+    MAX_OUTPUT_PAGE_COUNT,
+    OLDEST_OUTPUT_CURSOR,
+    OutputLine,
+    merge_output_lines,
+    parse_output_lines,
+)
 
 
 class ProcessMethods(ClientBase):
@@ -32,6 +40,19 @@ class ProcessMethods(ClientBase):
     ) -> ProcessOutput:
         parameters = {"cursor": cursor, "line_count": line_count}
         return self.get(f"/processes/{quote_segment(name)}/logs", ProcessOutput, parameters)
+
+    def list_output_lines(
+        self, names: Iterable[str], since: datetime | None = None, until: datetime | None = None
+    ) -> list[OutputLine]:
+        """Return the retained lines of the processes `names` in that range, merged in the order of their times."""
+
+        def read_lines(name: str) -> list[OutputLine]:
+            pages = [self.read_process_output(name, cursor=OLDEST_OUTPUT_CURSOR)]
+            while pages[-1].text and len(pages) < MAX_OUTPUT_PAGE_COUNT:
+                pages.append(self.read_process_output(name, cursor=pages[-1].cursor))
+            return parse_output_lines(name, "".join(page.text for page in pages))
+
+        return merge_output_lines(map(read_lines, names), since, until)
 
     def restart_process(self, name: str, pid: int | None = None, *, request_id: str | None = None) -> ProcessInfo:
         body = build_command(RestartProcessRequest, request_id, pid=pid)

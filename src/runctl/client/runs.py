@@ -46,7 +46,7 @@ def _send_transition(client: ClientBase, command: str, body: PartitionRequest, w
     if wait and not result.is_finished:
         raise OutcomeUnknownError(
             f"`{command}` is recorded for run {result.number}, but no controller has finished it; "
-            f"see `runctl status`, and repeat the command with --request-id {body.request_id} to wait again"
+            f"see `runctl status`, and repeat the command with --request-id {body.full_request_id} to wait again"
         )
     return result
 

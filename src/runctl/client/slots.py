@@ -7,19 +7,23 @@ from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription,
 from runctl.client.base import ClientBase, build_command, quote_segment
 from runctl.model.identifiers import SlotId
 
+# Longer than a change of controller, so that a script rarely gets outdated slots.
+SLOT_WAIT_S = 3.0
+
 
 class SlotMethods(ClientBase):
     def list_servers(self) -> list[ServerInfo]:
         return self.get("/servers", list[ServerInfo])
 
-    def list_slots(self) -> list[SlotInfo]:
-        return self.get("/slots", list[SlotInfo])
+    def list_slots(self, wait_s: float | None = SLOT_WAIT_S) -> list[SlotInfo]:
+        """Each API server waits up to `wait_s` for the controllers. With None, the call takes about a second."""
+        return self.get("/slots", list[SlotInfo], {"wait_s": wait_s})
 
     def describe_server(self, name: str) -> ServerDescription:
         return self.get(f"/servers/{quote_segment(name)}", ServerDescription)
 
     def describe_slot(self, slot: int) -> SlotDescription:
-        return self.get(f"/slots/{slot:d}", SlotDescription)
+        return self.get(f"/slots/{slot:d}", SlotDescription, {"wait_s": SLOT_WAIT_S})
 
     def move_slots(
         self, slots: Iterable[int], target_server: str | None = None, *, request_id: str | None = None

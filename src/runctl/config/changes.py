@@ -11,17 +11,25 @@ from runctl.model.default_run_type import get_default_run_type
 from runctl.model.equality import is_same_json
 from runctl.model.formatting import format_count
 from runctl.model.health import format_slots
-from runctl.model.identifiers import Address, NodeKind, SlotId
+from runctl.model.identifiers import Address, NodeKind, SlotId, select_declared_streams
 from runctl.model.leases import SlotRecord
-from runctl.model.spec import ClusterSpec, NodeSpec
+from runctl.model.spec import ClusterSpec, NodeSpec, SpecOrigin
 
 KeyT = TypeVar("KeyT")
 
 # `apply` sets these, and no file has them.
-_DERIVED_FIELDS = ("generation", "assigned_cells", "applied_time")
-_SEPARATELY_COMPARED_FIELDS = ("servers", "slots", "partitions", "processes", "run_types")
+_DERIVED_FIELDS = ("generation", "assigned_cells", "applied_time", "origin", "departures")
+_SEPARATELY_COMPARED_FIELDS = ("servers", "slots", "partitions", "processes", "run_types", "trigger_types")
 # Their values may hold secrets, and every viewer can read the changes.
-_CONFIDENTIAL_FIELDS = ("command", "environment", "readiness", "liveness", "alarm_webhook_url", "reboot_command")
+_CONFIDENTIAL_FIELDS = (
+    "command",
+    "environment",
+    "readiness",
+    "liveness",
+    "notifications",
+    "alarm_webhook_url",
+    "reboot_command",
+)
 
 
 def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
@@ -32,8 +40,10 @@ def describe_changes(old: ClusterSpec | None, new: ClusterSpec) -> list[str]:
             f"and {format_count(len(new.slots), 'slot')}"
         ]
     changes = list(_compare_fields(old, new))
+    if old.origin is SpecOrigin.MERGED and new.origin is SpecOrigin.APPLIED:
+        changes.append("replaces the configuration that a recovery has merged")
     fields = {"server": "servers", "partition": "partitions", "process": "processes", "run type": "run_types"}
-    for noun, field in fields.items():
+    for noun, field in (fields | {"trigger type": "trigger_types"}).items():
         old_items, new_items = ({item.name: item for item in getattr(spec, field)} for spec in (old, new))
         changes += (f"{noun} {name}{change}" for name, change in _compare_items(old_items, new_items))
     changes += _compare_defaults(old, new)
@@ -79,6 +89,8 @@ def _compare_items(old: Mapping[KeyT, Struct], new: Mapping[KeyT, Struct]) -> It
 def _compare_fields(old: Struct, new: Struct) -> Iterator[str]:
     for field in old.__struct_fields__:
         old_value, new_value = getattr(old, field), getattr(new, field)
+        if field == "streams":
+            old_value, new_value = select_declared_streams(old_value), select_declared_streams(new_value)
         is_equal = is_same_json(old_value, new_value) if field == "parameters" else old_value == new_value
         if field in _DERIVED_FIELDS or field in _SEPARATELY_COMPARED_FIELDS or is_equal:
             continue
@@ -112,9 +124,10 @@ def list_unsafe_changes(old: ClusterSpec, new: ClusterSpec, removed_slots: Itera
         yield f"the file describes cluster {new.name!r}, but this is cluster {old.name!r}; check --config and the file"
     if new.grid_ticks != old.grid_ticks:
         yield f"grid_ticks must stay {old.grid_ticks}, because stored fragments and windows are aligned to it"
-    logs = {record.slot: set(record.logs) for record in removed_slots if record.logs}
-    logs |= {slot.slot: set(slot.streams) for slot in old.slots}
-    if slots := [slot.slot for slot in new.slots if slot.slot in logs and logs[slot.slot] != set(slot.streams)]:
+    logs = {record.slot: set(select_declared_streams(record.logs)) for record in removed_slots if record.logs}
+    logs |= {slot.slot: set(slot.declared_streams) for slot in old.slots}
+    streams = {slot.slot: set(slot.declared_streams) for slot in new.slots}
+    if slots := [slot for slot in streams if logs.get(slot, streams[slot]) != streams[slot]]:
         yield f"the streams of slot {format_slots(slots)} cannot change, because each has a log; use new slot numbers"
     for node in new.list_nodes(NodeKind.STORAGE):
         if (old_node := old.nodes_by_name.get(node.name)) and old_node.disk.path != node.disk.path:

@@ -11,11 +11,16 @@ from pydantic_core import ErrorDetails
 
 from runctl.config.document import Document
 from runctl.config.errors import MAX_CONFIG_BYTES, MAX_REPORTED_PROBLEMS, ConfigError, KeyPath, Problem
+from runctl.config.frontends import check_frontends, list_frontend_processes
 from runctl.config.rules import check_cluster, check_structure
-from runctl.config.schema import ConfigFile, Section, parse_address
+from runctl.config.schema import ConfigFile, Section
+from runctl.model.addresses import parse_address
 from runctl.model.identifiers import FRONTEND_STREAMS
 from runctl.model.names import describe_unknown_name, parse_slots
+from runctl.model.slot_ranges import compress_slots
 from runctl.model.spec import ClusterSpec
+from runctl.model.trigger_streams import assign_trigger_streams
+from runctl.model.trigger_types import compute_default_max_rate
 
 DEFAULT_PARTITION = "main"
 
@@ -42,6 +47,7 @@ def load_config(text: str | bytes, filename: str = "configuration") -> ClusterSp
         if run_type.parameters:
             run_type.parameters = document.construct_json(("run_types", index, "parameters"))
     report_problems(check_structure(config))
+    report_problems(check_frontends(config))
     spec = _resolve_config(config)
     report_problems(check_cluster(config, spec))
     return spec
@@ -117,10 +123,16 @@ def _resolve_config(config: ConfigFile) -> ClusterSpec:
     for module in config.modules:
         for frontend in module.frontends:
             shared = frontend.model_dump() | {"module": module.name, "frontend": parse_address(frontend.address)}
+            shared["frontend_server"] = frontend.server
             shared["streams"] = [stream for stream in FRONTEND_STREAMS if stream in frontend.streams]
             slots += ({**shared, "slot": slot} for slot in parse_slots(frontend.slots))
     fields["slots"] = sorted(slots, key=lambda slot: slot["slot"])
     if not config.partitions:
         fields["partitions"] = [{"name": DEFAULT_PARTITION, "modules": [module.name for module in config.modules]}]
     fields["processes"] = [process | process["resources"] for process in fields["processes"]]
-    return msgspec.convert(fields, ClusterSpec)
+    fields["processes"] += list_frontend_processes(config)
+    for type_fields in fields["trigger_types"]:
+        type_fields["slots"] = type_fields["slots"] and compress_slots(set(parse_slots(type_fields["slots"])))
+        if type_fields["max_rate_hz"] is None:
+            type_fields["max_rate_hz"] = compute_default_max_rate(type_fields["before_s"] + type_fields["after_s"])
+    return assign_trigger_streams(msgspec.convert(fields, ClusterSpec))

@@ -6,7 +6,8 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from runctl.config.errors import KeyPath, Problem
-from runctl.config.schema import MAX_PORT, ConfigFile, PlacementSection, RackSection, ServerSection
+from runctl.config.schema import ConfigFile, PlacementSection, RackSection, ServerSection
+from runctl.model.addresses import MAX_PORT
 from runctl.model.control import MAX_PARAMETER_BYTES
 from runctl.model.health import format_slots
 from runctl.model.identifiers import Address, NodeKind, SlotId
@@ -19,8 +20,9 @@ from runctl.model.spec import (
     build_disk_name,
     compute_quorum,
 )
-from runctl.model.ticks import to_seconds
+from runctl.model.ticks import to_seconds, to_ticks
 from runctl.model.timing import derive_timing
+from runctl.model.trigger_types import MAX_WINDOW_RING_FRACTION
 
 MAX_SERVER_COUNT = 5000
 MAX_REPLICA_TOTAL = 50_000
@@ -52,6 +54,31 @@ def check_structure(config: ConfigFile) -> Iterator[Problem]:
     yield from _check_slots(config)
     yield from _check_partitions(config)
     yield from _check_run_types(config)
+    yield from _check_trigger_types(config)
+    yield from _check_webhooks(config)
+
+
+def _check_trigger_types(config: ConfigFile) -> Iterator[Problem]:
+    trigger_types = {("trigger_types", index): section for index, section in enumerate(config.trigger_types)}
+    yield from _check_unique("trigger type", ((path, section.name) for path, section in trigger_types.items()))
+    for path, section in trigger_types.items():
+        window_s, max_window_s = section.before_s + section.after_s, config.ring_depth_s * MAX_WINDOW_RING_FRACTION
+        if to_ticks(section.before_s) + to_ticks(section.after_s) == 0:
+            yield Problem((*path, "after_s"), "the window is empty: before_s + after_s must be at least one tick")
+        elif window_s > max_window_s:
+            yield Problem(
+                (*path, "after_s"),
+                f"before_s + after_s is {window_s:g} s, but ring_depth_s={config.ring_depth_s:g} allows at most "
+                f"{max_window_s:g} s; a dump captures longer ranges",
+            )
+
+
+def _check_webhooks(config: ConfigFile) -> Iterator[Problem]:
+    urls = {config.alarm_webhook_url}
+    for index, webhook in enumerate(config.notifications):
+        if webhook.url in urls:
+            yield Problem(("notifications", index, "url"), "another webhook has the same URL")
+        urls.add(webhook.url)
 
 
 def _check_run_types(config: ConfigFile) -> Iterator[Problem]:
@@ -123,7 +150,9 @@ def _check_partitions(config: ConfigFile) -> Iterator[Problem]:
             elif module in partitions_by_module:
                 yield Problem(path, f"module {module!r} is already in partition {partitions_by_module[module]!r}")
             partitions_by_module.setdefault(module, partition.name)
-    for module in module_names if config.partitions else ():
+    if not config.partitions:
+        return
+    for module in module_names:
         if module not in partitions_by_module:
             yield Problem(("partitions",), f"module {module!r} is in no partition")
 
@@ -135,6 +164,9 @@ def check_cluster(config: ConfigFile, spec: ClusterSpec) -> Iterator[Problem]:
     yield from _check_roles(spec, server_paths)
     yield from _check_processes(spec)
     yield from _check_placements(config, spec)
+    for index, slots in enumerate(spec.slots_by_trigger_type.values()):
+        if unknown_slots := [slot for slot in slots if slot not in spec.slots_by_id]:
+            yield Problem(("trigger_types", index, "slots"), f"slot {format_slots(unknown_slots)} is in no module")
     try:
         derive_timing(spec)
     except ValueError as error:

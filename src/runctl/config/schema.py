@@ -1,10 +1,10 @@
 """The keys and value types of the configuration file. Docstrings become descriptions in the JSON Schema."""
 
-import ipaddress
 import re
 import unicodedata
 from pathlib import PurePosixPath
 from typing import Annotated, Any, Literal, Self
+from urllib.parse import urlsplit
 
 from pydantic import (
     AfterValidator,
@@ -19,23 +19,17 @@ from pydantic import (
     model_validator,
 )
 
+from runctl.model.addresses import MAX_PORT, parse_address, validate_host
 from runctl.model.control import MAX_RUN_DURATION_S, MIN_RUN_DURATION_S
-from runctl.model.identifiers import Address, StreamName
+from runctl.model.identifiers import StreamName
 from runctl.model.names import parse_slots, validate_name
 from runctl.model.spec import DEFAULT_MIN_READY_S, DEFAULT_READY_TIMEOUT_S
 
-MAX_PORT = 65535
 MAX_DISK_COUNT = 128
+MAX_TRIGGER_TYPE_COUNT = 64
+MAX_TRIGGER_RATE_HZ = 1000
 # The path becomes part of a node name, which is a file name.
 MAX_DISK_PATH_BYTES = 150
-
-
-def _validate_host(host: str) -> str:
-    if re.fullmatch(r"[0-9.]+|.*:.*", host):
-        return str(ipaddress.ip_address(host))
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,252}", host):
-        raise ValueError(f"invalid host {host[:100]!r}: expected an IP address or an ASCII host name")
-    return host.lower()
 
 
 def _validate_disk_path(text: str) -> str:
@@ -46,13 +40,6 @@ def _validate_disk_path(text: str) -> str:
     if len(text.encode()) > MAX_DISK_PATH_BYTES:
         raise ValueError(f"the path exceeds the limit of {MAX_DISK_PATH_BYTES} bytes")
     return str(path)
-
-
-def parse_address(text: str) -> Address:
-    match = re.fullmatch(r"\[?(.+?)\]?:([0-9]{1,5})", text)
-    if match is None or not 0 < int(match[2]) <= MAX_PORT:
-        raise ValueError(f"invalid address {text[:100]!r}: expected HOST:PORT with a port from 1 to {MAX_PORT}")
-    return Address(_validate_host(match[1]), int(match[2]))
 
 
 def _validate_slots(value: Any) -> str:
@@ -90,7 +77,7 @@ def _accept_port_name(value: Any, validate_number: ValidatorFunctionWrapHandler)
 
 
 Name = Annotated[str, AfterValidator(validate_name)]
-Host = Annotated[str, AfterValidator(_validate_host)]
+Host = Annotated[str, AfterValidator(validate_host)]
 Port = Annotated[int, Field(ge=1, le=MAX_PORT)]
 PortOrName = Annotated[
     Port,
@@ -168,6 +155,10 @@ class FrontendSection(Section):
     reduced_bytes_per_s: Quantity = 0.0
     raw_bytes_per_s: Quantity = 0.0
     placement: PlacementSection | None = None
+    # The server whose memory holds the rings. Its agent runs `command`, or `runctl frontend udp` if `udp` is set.
+    server: Name | None = None
+    command: Command = []
+    udp: list[dict[str, Any]] = []
 
 
 class ModuleSection(Section):
@@ -246,6 +237,17 @@ class RunTypeSection(Section):
     rolls_over: bool = True
 
 
+class TriggerTypeSection(Section):
+    """A trigger at tick T reads out [T - before_s, T + after_s) of `slots`, by default of every slot."""
+
+    name: Name
+    before_s: Annotated[float, Field(ge=0, le=86400)]
+    after_s: Annotated[float, Field(ge=0, le=86400)]
+    slots: SlotList | None = None
+    prescale: int = Field(1, ge=1, le=1_000_000_000)
+    max_rate_hz: Annotated[float, Field(ge=0.001, le=MAX_TRIGGER_RATE_HZ)] | None = None
+
+
 class DumpSection(Section):
     """An alert's window is [trigger - pretrigger_s, acceptance + duration_s)."""
 
@@ -261,6 +263,26 @@ class ArchiveSection(Section):
     file_duration_s: Annotated[float, Field(ge=1, le=86400)] = 60.0
     file_bytes: Annotated[int, Field(ge=2**18, le=2**62), BeforeValidator(_expand_exponent)] = 2_000_000_000
     max_bytes_per_s: Annotated[float, Field(ge=1e5, le=1e15)] | None = None
+
+
+def _validate_url_host(url: str) -> str:
+    parts = urlsplit(url)
+    if not parts.hostname or parts.port == 0:
+        raise ValueError("the URL needs a host, and a port other than 0")
+    return url
+
+
+WebhookUrl = Annotated[str, Field(pattern=r"^https?://[^\s/]\S*$", max_length=2000), AfterValidator(_validate_url_host)]
+HeaderName = Annotated[str, Field(pattern=r"^[A-Za-z0-9_-]{1,100}$")]
+HeaderValue = Annotated[str, Field(pattern=r"^[ -~]*$", max_length=8000)]
+
+
+class WebhookSection(Section):
+    """A receiver of alarms and of the start and outcome of each dump."""
+
+    url: WebhookUrl
+    headers: dict[HeaderName, HeaderValue] = {}
+    min_severity: Literal["notice", "warning", "critical"] = "notice"
 
 
 class ConfigFile(Section):
@@ -279,6 +301,8 @@ class ConfigFile(Section):
     partitions: list[PartitionSection] = []
     processes: list[ProcessSection] = []
     run_types: list[RunTypeSection] = []
+    trigger_types: list[TriggerTypeSection] = Field([], max_length=MAX_TRIGGER_TYPE_COUNT)
     reboot_command: Command = []
-    alarm_webhook_url: Annotated[str, Field(pattern=r"^https?://[^\s/]\S*$", max_length=2000)] | None = None
+    notifications: list[WebhookSection] = Field([], max_length=20)
+    alarm_webhook_url: WebhookUrl | None = None
     simulation: dict[str, Any] = {}

@@ -1,1 +1,1 @@
-"""Failure detection, placement, and one reconciler per resource."""
+"""The processes of the controllers: elections, terms, and the composition of each term's reconcilers."""

@@ -4,11 +4,12 @@ import asyncio
 import gc
 
 from runctl.controller.cell.process import CellController
-from runctl.controller.rollback_detector import STATE_FILE, ObservedState, load_observed_state
 from runctl.controller.run.process import RunController
 from runctl.etcd.client import open_store
+from runctl.etcd.monitor import KEEPALIVE_PROBE_INTERVAL_S, SPARE_PROBE_INTERVAL_S
 from runctl.etcd.store import Store
 from runctl.node.context import NodeContext
+from runctl.recovery.rollback_detector import STATE_FILE, ObservedState, load_observed_state
 
 
 def create_controller(context: NodeContext, store: Store, state: ObservedState) -> RunController | CellController:
@@ -19,7 +20,9 @@ def create_controller(context: NodeContext, store: Store, state: ObservedState) 
 
 async def run_daemon(context: NodeContext) -> None:
     state_path = context.directory / STATE_FILE
-    async with open_store(context) as store, asyncio.TaskGroup() as group:
+    # Only a run controller reports the health of etcd's members.
+    interval_s = SPARE_PROBE_INTERVAL_S if context.node.controlled_cell is None else KEEPALIVE_PROBE_INTERVAL_S
+    async with open_store(context, interval_s) as store, asyncio.TaskGroup() as group:
         controller = create_controller(context, store, load_observed_state(state_path))
         # A term's reconcilers refer to each other, and hold about 10 kB per slot. With the control plane's threshold,
         # Python would collect them only after hours. A controller that has just lost its term has time for the pause.

@@ -8,11 +8,8 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from runctl.controller.election import CAMPAIGN_DELAY_S, Election, PeerHeartbeat, has_healthy_successor
-from runctl.controller.rollback_detector import RollbackDetector
-from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.starvation import PROBE_INTERVAL_S, StarvationDetector
 from runctl.controller.term import ActiveTerm
-from runctl.controller.term_store import get_term_entry
 from runctl.etcd.keys import DIRECTIVES, SHARED_KEYS, SPEC, TERM, TermRecord, find_key_slot
 from runctl.etcd.migration import migrate_store
 from runctl.etcd.mirror import KeySelection, Mirror
@@ -33,6 +30,9 @@ from runctl.protocol.membership import (
     MarksReport,
     Register,
 )
+from runctl.reconciliation.servers.membership import Member, Membership
+from runctl.reconciliation.term_store import get_term_entry
+from runctl.recovery.rollback_detector import RollbackDetector
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import RefusedError
 from runctl.transport.network import DatagramListener

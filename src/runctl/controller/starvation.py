@@ -14,6 +14,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
+from operator import add, sub
 from typing import NamedTuple
 
 from runctl.model.timing import STALL_TOLERANCE_S
@@ -54,6 +55,7 @@ class StarvationDetector:
         """The caller's timer calls `record_sample` every `sample_interval_s`. Further calls are allowed."""
         self._sample_interval_s = sample_interval_s
         self._intervals: deque[Interval] = deque()
+        self._total = Interval(0.0, 0.0, 0.0)
         self._sample_time: float | None = None
         self._cpu_time_s = 0.0
         self._starved_time = -math.inf
@@ -66,10 +68,8 @@ class StarvationDetector:
         if self._sample_time is not None and now > self._sample_time:
             self._add_interval(now - self._sample_time, cpu_time_s - self._cpu_time_s)
         self._sample_time, self._cpu_time_s = now, cpu_time_s
-        self.is_starved = (
-            sum(interval.wait_s for interval in self._intervals) > MIN_WAIT_FRACTION * WINDOW_S
-            and sum(interval.cpu_time_s for interval in self._intervals) < MAX_CPU_FRACTION * WINDOW_S
-        )
+        total = self._total
+        self.is_starved = total.wait_s > MIN_WAIT_FRACTION * WINDOW_S and total.cpu_time_s < MAX_CPU_FRACTION * WINDOW_S
         if self.is_starved:
             self._starved_time = now
         self.was_recently_starved = now - self._starved_time < RECOVERY_DELAY_S
@@ -105,6 +105,6 @@ class StarvationDetector:
         # A process that wakes from one long pause is not starved, so no single interval may fill the window.
         weight = min(1.0, STALL_TOLERANCE_S / duration_s)
         self._intervals.append(Interval(weight * duration_s, weight * cpu_time_s, weight * wait_s))
-        excess_s = sum(interval.duration_s for interval in self._intervals) - WINDOW_S
-        while excess_s >= self._intervals[0].duration_s:
-            excess_s -= self._intervals.popleft().duration_s
+        self._total = Interval(*map(add, self._total, self._intervals[-1]))
+        while self._total.duration_s - WINDOW_S >= self._intervals[0].duration_s:
+            self._total = Interval(*map(sub, self._total, self._intervals.popleft()))

@@ -1,21 +1,22 @@
 """What one term of either kind of controller consists of."""
 
 import asyncio
+import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
-from runctl.controller.health import list_controller_conditions, select_known_conditions
-from runctl.controller.publisher import DesiredStatePublisher
-from runctl.controller.servers.membership import Membership
-from runctl.controller.term_store import TermStore
-from runctl.controller.watchdog import Watchdog
-from runctl.controller.work_queue import WorkQueue
 from runctl.frontend.clock import DetectorClock
+from runctl.health.controllers import list_controller_conditions, select_known_conditions
 from runctl.model.health import Condition
 from runctl.node.context import NodeContext
 from runctl.protocol.base import Message
 from runctl.protocol.membership import NOT_ACTIVE, GetLeadership
+from runctl.reconciliation.publisher import DesiredStatePublisher
+from runctl.reconciliation.servers.membership import Membership
+from runctl.reconciliation.term_store import TermStore
+from runctl.reconciliation.watchdog import Watchdog
+from runctl.reconciliation.work_queue import WorkQueue
 from runctl.transport.connection import Connection, HandlerResult, Router
 from runctl.transport.errors import RefusedError
 
@@ -55,7 +56,7 @@ class ActiveTerm(ABC):
         self.store = store
         self.work = WorkQueue(node.read_work_clock)
         self.watchdog = Watchdog(membership.clock)
-        self.publisher = DesiredStatePublisher(store, membership, clock, record_message)
+        self.publisher = DesiredStatePublisher(store, membership, clock, self.work, record_message)
         # Queries are answered while the store is recovered, so these lists grow when the reconcilers are created.
         self._condition_sources: list[Callable[[], Iterable[Condition]]] = [self.work.list_conditions]
         self._drain_blocker_sources: list[Callable[[str], Iterable[str]]] = []
@@ -67,17 +68,18 @@ class ActiveTerm(ABC):
 
     async def run_reconcilers(self, activate: Callable[[], None]) -> None:
         """An exception in any reconciler ends the process, and a standby takes over."""
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self.store.batches.run())
-            group.create_task(self.store.monitor_reachability(self.membership.clock))
-            group.create_task(self.store.record_pending_events())
-            # Each constructor adds its handlers and listeners before `activate` sends the desired state.
-            reconcilers = await self._prepare_reconcilers(group, activate)
-            self._condition_sources.append(lambda: list_controller_conditions(self.store, self.membership))
-            self.router.is_complete = True
-            activate()
-            for reconciler in reconcilers:
-                group.create_task(reconciler.run())
+        with contextlib.closing(self.work):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.store.batches.run())
+                group.create_task(self.store.monitor_reachability(self.membership.clock))
+                group.create_task(self.store.record_pending_events())
+                # Each constructor adds its handlers and listeners before `activate` sends the desired state.
+                reconcilers = await self._prepare_reconcilers(group, activate)
+                self._condition_sources.append(lambda: list_controller_conditions(self.store, self.membership))
+                self.router.is_complete = True
+                activate()
+                for reconciler in reconcilers:
+                    group.create_task(reconciler.run())
 
     def is_replaced(self) -> bool:
         has_stalled = bool(self.watchdog.list_stalled_reconcilers())

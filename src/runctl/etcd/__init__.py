@@ -1,1 +1,1 @@
-"""The etcd client, the key schema and the member lifecycle."""
+"""The etcd client and the key schema."""

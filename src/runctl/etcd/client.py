@@ -9,7 +9,7 @@ from pathlib import Path
 
 from runctl.etcd.addresses import get_client_url, list_member_servers
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
-from runctl.etcd.monitor import PROBE_INTERVAL_S, EtcdMonitor, Route
+from runctl.etcd.monitor import SPARE_PROBE_INTERVAL_S, EtcdMonitor, Route
 from runctl.etcd.requests import (
     DESCENDING_SORT_ORDER,
     RECEIPT_PREFIX,
@@ -180,6 +180,9 @@ class EtcdStore:
     def list_voting_servers(self) -> list[str]:
         return sorted(server for server, status in self.monitor.get_statuses().items() if not status.is_learner)
 
+    async def probe_members(self) -> None:
+        await self.monitor.probe_members()
+
     async def count_voters(self) -> int:
         response = await self.call("Cluster/MemberList", {}, MembersResponse)
         return sum(not member.is_learner for member in response.members)
@@ -327,14 +330,14 @@ class EtcdStore:
 
 
 def open_store(
-    context: NodeContext, probe_interval_s: float = PROBE_INTERVAL_S
+    context: NodeContext, spare_probe_interval_s: float = SPARE_PROBE_INTERVAL_S
 ) -> AbstractAsyncContextManager[EtcdStore]:
-    return connect_store(context.spec, context.credentials_directory, probe_interval_s)
+    return connect_store(context.spec, context.credentials_directory, spare_probe_interval_s)
 
 
 @asynccontextmanager
 async def connect_store(
-    spec: ClusterSpec, credentials_directory: Path, probe_interval_s: float = PROBE_INTERVAL_S
+    spec: ClusterSpec, credentials_directory: Path, spare_probe_interval_s: float = SPARE_PROBE_INTERVAL_S
 ) -> AsyncIterator[EtcdStore]:
     """Return at once, whether or not etcd is reachable."""
     urls = {server.name: get_client_url(server) for server in list_member_servers(spec)}
@@ -342,7 +345,7 @@ async def connect_store(
     interval_s = derive_timing(spec).heartbeat_interval_s
     late_timeout_s = LATE_REQUEST_TIMEOUT_S * interval_s / MIN_HEARTBEAT_INTERVAL_S
     with closing(RpcClient(credentials_directory)) as rpc:
-        monitor = EtcdMonitor(rpc, urls, probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
+        monitor = EtcdMonitor(rpc, urls, spare_probe_interval_s, loop_delay_s=interval_s - MIN_HEARTBEAT_INTERVAL_S)
         task = asyncio.create_task(monitor.run())
         try:
             yield EtcdStore(rpc, monitor, late_timeout_s)

@@ -1,6 +1,6 @@
 """Decides which members may start as voters when there is no quorum to join as a learner.
 
-Invariant: the first leader after a cold start holds every acknowledged write that any member still holds.
+Invariant: the first leader after a cold start holds every acknowledged write that any voter still holds.
 
 An acknowledged write is on a majority of the disks. Members wait until the absent, empty and damaged ones, plus one
 disk that may be older without anyone knowing, are fewer than a majority, or until nobody is absent. Then some present
@@ -71,11 +71,7 @@ def decide_start(
         if own.cluster_id is None and own.nonce in report.bootstrap_nonces:
             return Bootstrap(report.bootstrap_nonces)
     absent = sorted(set(member_servers) - {report.server for report in reports})
-    non_learners = [report for report in reports if report.state is not MemberState.LEARNER]
-    # A learner never campaigns, so it keeps a dead leader's ID. A live leader would report itself, unless it is absent.
-    # Beside an empty or damaged disk, the learner may hold the only copy of a write, and it cannot be elected.
-    are_all_present = not absent and all(report.position.index and not report.is_damaged for report in non_learners)
-    if any(report.has_leader for report in (non_learners if are_all_present else reports) if report is not own):
+    if any(report.has_leader for report in others):
         return Wait("the other members have a leader; waiting to reach it and join as a learner")
 
     cluster_id = _choose_cluster_id(reports)

@@ -14,7 +14,7 @@ from runctl.etcd.store import KeyRange, compute_prefix_end
 from runctl.model.archive import ArchiveLoss
 from runctl.model.directives import Directives
 from runctl.model.events import Event
-from runctl.model.gaps import Gap
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Incarnation, SlotId, Stream
 from runctl.model.leases import SlotRecord
 from runctl.model.loans import Loans
@@ -88,6 +88,8 @@ ARCHIVE_LOSSES = Table(LIVE_PREFIX + "archive_losses/", ArchiveLoss)
 TRIMS = Table(LIVE_PREFIX + "trims/", Tick)
 # Keyed by microseconds since the Unix epoch and a random suffix.
 EVENTS = Table(HISTORY_PREFIX + "events/", Event)
+# Keyed by "run" or "dump", and the number: the most ticks that a scrape has seen it lose for each reason.
+LOSS_PEAKS = Table(HISTORY_PREFIX + "loss-peaks/", dict[GapReason, int])
 # Keyed by cell and kind: what the next controller logs if this one never writes its summary of several commits.
 PENDING_EVENTS = Table(LIVE_PREFIX + "pending_events/", Event)
 
@@ -110,6 +112,11 @@ def list_slot_key_ranges(excluded_slots: SlotRanges) -> list[KeyRange]:
 
 def build_event_key(event: Event) -> str:
     return EVENTS.build_key(int(event.time * 1e6), secrets.token_hex(4))
+
+
+def build_loss_key(log: tuple[SlotId, Stream], loss: Gap) -> str:
+    """A loss of a whole range can start at the same tick as a total."""
+    return LOSSES.build_key(*log, loss.start_tick, *(["total"] if loss.lost_ticks else []))
 
 
 def find_key_slot(key: str) -> SlotId | None:

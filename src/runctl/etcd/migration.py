@@ -111,9 +111,10 @@ def migrate_backup(texts: Mapping[str, str]) -> dict[str, str]:
 def _group_by_slot(values: Mapping[str, bytes]) -> list[tuple[OldSlotRecord, dict[str, bytes]]]:
     groups: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
     records = [OLD_SLOTS.decode(value) for key, value in values.items() if key.startswith(OLD_SLOTS.prefix)]
-    for key, value in values.items() if records else ():
-        if key.startswith(_SLOT_PREFIXES):
-            groups[int(key.removeprefix(LIVE_PREFIX).split("/")[1])][key] = value
+    if records:
+        for key, value in values.items():
+            if key.startswith(_SLOT_PREFIXES):
+                groups[int(key.removeprefix(LIVE_PREFIX).split("/")[1])][key] = value
     return [(record, groups[record.slot]) for record in records]
 
 

@@ -1,22 +1,28 @@
 """Probes the etcd members, and chooses the route that requests take.
 
-A late request makes the monitor probe faster. The request itself is resent only when the route changes, so a failover
-is noticed within one probe interval while a store that is merely slow receives no duplicate proposals.
+A late request or probe makes the monitor probe faster. The request itself is resent only when the route changes, so
+a failover is noticed within one probe interval while a store that is merely slow receives no duplicate proposals.
 """
 
 import asyncio
 import math
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from runctl.etcd.rpc import MembersResponse, NoAnswerError, RpcClient, RpcError, StatusResponse
 from runctl.node.signals import Broadcast
 
-PROBE_INTERVAL_S = 0.25
-# For a voting member that requests do not use.
-SPARE_PROBE_INTERVAL_S = 0.8
+PROBE_INTERVAL_S = 0.5
+# While there is no route, or requests stay late.
+OUTAGE_PROBE_INTERVAL_S = 0.25
+# For a voting member that requests do not use. Health must show its failure within 3 s.
+SPARE_PROBE_INTERVAL_S = 1.5
+# The same, in a process that only keeps its connection open for a failover.
+KEEPALIVE_PROBE_INTERVAL_S = 5.0
+# A probe of the route's member that is unanswered for this long counts as a late request.
+LATE_PROBE_TIMEOUT_S = 0.15
 FAST_PROBE_INTERVAL_S = 0.03
 # An outage that lasts longer than this is not an election, and is not probed fast.
 FAST_PROBE_DURATION_S = 3.0
@@ -51,13 +57,13 @@ class EtcdMonitor:
     """Call `run` in a task."""
 
     def __init__(
-        self, rpc: RpcClient, urls_by_server: Mapping[str, str], interval_s: float, loop_delay_s: float = 0.0
+        self, rpc: RpcClient, urls_by_server: Mapping[str, str], spare_interval_s: float, loop_delay_s: float = 0.0
     ) -> None:
         """`loop_delay_s` is the time that the caller's own event loop may add to a round trip."""
         self.loop_delay_s = loop_delay_s
         self._probe_timeout_s = PROBE_TIMEOUT_S + 2 * loop_delay_s
         self._rpc = rpc
-        self._interval_s = interval_s
+        self._spare_interval_s = spare_interval_s
         self._initial_servers = {url: server for server, url in urls_by_server.items()}
         self._members = {url: ProbedMember(server, url) for url, server in self._initial_servers.items()}
         self._loop = asyncio.get_running_loop()
@@ -90,7 +96,7 @@ class EtcdMonitor:
 
     def is_continuous(self) -> bool:
         """Return False if `discontinuity_count` will increase when a member next answers."""
-        return self._loop.time() < self._route_time + self._interval_s + CONTINUITY_TIMEOUT_S
+        return self._loop.time() < self._route_time + PROBE_INTERVAL_S + CONTINUITY_TIMEOUT_S
 
     @contextmanager
     def probe_fast(self) -> Iterator[None]:
@@ -102,6 +108,11 @@ class EtcdMonitor:
             yield
         finally:
             self._late_request_count -= 1
+
+    async def probe_members(self) -> None:
+        """Return when `get_statuses` no longer lists a member that had failed before this call."""
+        with self.probe_fast():
+            await asyncio.sleep(2 * OUTAGE_PROBE_INTERVAL_S + self.loop_delay_s)
 
     async def run(self) -> None:
         tasks: dict[str, asyncio.Task[None]] = {}
@@ -131,7 +142,7 @@ class EtcdMonitor:
         """Probes share their connection with transactions, so a failover needs no TLS handshake."""
         while True:
             member.probe_time = self._loop.time()
-            member.status = await self._fetch_status(member)
+            member.status = await self._probe_member(member)
             if member.status:
                 self._answered_probe_time = max(self._answered_probe_time, member.probe_time)
             round_trip_s = self._loop.time() - member.probe_time
@@ -140,7 +151,7 @@ class EtcdMonitor:
             if self.route and self.route.url == member.url and member.status:
                 self._check_continuity(member.status)
             # Slow answers mean that the processors are busy, and more probes would keep them so.
-            await asyncio.sleep(max(self._get_min_probe_interval(), min(4 * round_trip_s, PROBE_INTERVAL_S)))
+            await asyncio.sleep(max(self._get_min_probe_interval(), min(4 * round_trip_s, OUTAGE_PROBE_INTERVAL_S)))
             await self._wait_for_next_probe(member)
 
     async def _wait_for_next_probe(self, member: ProbedMember) -> None:
@@ -148,9 +159,18 @@ class EtcdMonitor:
             status = member.status
             return bool(self.route and self.route.url != member.url and status and not status.is_learner)
 
-        await self.changed.wait_until(self._should_probe_fast, self._interval_s)
-        remaining_s = SPARE_PROBE_INTERVAL_S - self._interval_s
+        interval_s = PROBE_INTERVAL_S if self.route else OUTAGE_PROBE_INTERVAL_S
+        await self.changed.wait_until(self._should_probe_fast, interval_s)
+        remaining_s = self._spare_interval_s - interval_s
         await self.changed.wait_until(lambda: self._should_probe_fast() or not is_spare(), remaining_s)
+
+    async def _probe_member(self, member: ProbedMember) -> StatusResponse | None:
+        """Only the answers of other members show that the route's member is silent, so its lateness requests them."""
+        with ExitStack() as stack:
+            if self.route and self.route.url == member.url:
+                delay_s = LATE_PROBE_TIMEOUT_S + self.loop_delay_s
+                stack.callback(self._loop.call_later(delay_s, lambda: stack.enter_context(self.probe_fast())).cancel)
+            return await self._fetch_status(member)
 
     async def _fetch_status(self, member: ProbedMember) -> StatusResponse | None:
         try:
@@ -166,7 +186,7 @@ class EtcdMonitor:
     def _get_min_probe_interval(self) -> float:
         """Requests that stay late while the leader answers mean overload, which fast probes would make worse."""
         slow_duration_s = self._leader_time - self._late_time if self._late_request_count else 0.0
-        return min(PROBE_INTERVAL_S, max(FAST_PROBE_INTERVAL_S, slow_duration_s / 2))
+        return min(OUTAGE_PROBE_INTERVAL_S, max(FAST_PROBE_INTERVAL_S, slow_duration_s / 2))
 
     def _should_probe_fast(self) -> bool:
         leader = self.get_leader()

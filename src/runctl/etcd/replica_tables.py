@@ -5,6 +5,8 @@ from runctl.model.followers import Checkpoint
 from runctl.model.replica_alarms import ReplicaAlarm
 
 CHECKPOINTS = Table(LIVE_PREFIX + "checkpoints/", Checkpoint)
+# By process name: a recovery has found it declared. If it has no checkpoint, it may have lost one.
+RECOVERED_PROCESSES = Table(LIVE_PREFIX + "recovered_processes/", bool)
 REPLICA_ALARMS = Table(LIVE_PREFIX + "replica_alarms/", ReplicaAlarm)
 
 

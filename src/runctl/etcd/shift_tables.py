@@ -98,7 +98,7 @@ class SampleRecord(Struct, frozen=True):
 
 # Keyed by a digest of the request ID.
 COMMANDS = Table(HISTORY_PREFIX + "commands/", CommandRecord)
-# Keyed by time in microseconds and that digest, so that the oldest results can be found.
+# Keyed by time in microseconds and that digest, so that the oldest results can be found. The time never decreases.
 COMMAND_INDEX = Table(HISTORY_PREFIX + "command-index/", str)
 # One record that maps the SHA-256 digest of each token to its attributes.
 TOKENS = Table(STATE_PREFIX + "tokens", dict[str, TokenRecord])
@@ -117,6 +117,8 @@ CONFIG_FILES = Table(HISTORY_PREFIX + "config-files/", bytes)
 ALARMS = Table(STATE_PREFIX + "alarms/", Alarm)
 # Keyed by the time of clearing in microseconds, and the condition's key.
 ALARM_HISTORY = Table(HISTORY_PREFIX + "alarms/", Alarm)
+# Keyed by the ID of a webhook: the keys of the latest notifications about dumps that it has accepted.
+DELIVERED_NOTIFICATIONS = Table(HISTORY_PREFIX + "delivered-notifications/", list[str])
 # Keyed by time in microseconds.
 SAMPLES = Table(HISTORY_PREFIX + "samples/", SampleRecord)
 # One record: the latest tick at which an active controller could commit.

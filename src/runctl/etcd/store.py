@@ -117,6 +117,9 @@ class Store(Protocol):
     def list_voting_servers(self) -> list[str]:
         """Return the servers whose etcd member answers, has a leader and is not a learner."""
 
+    async def probe_members(self) -> None:
+        """Make `list_voting_servers` current. It can otherwise be several seconds old."""
+
     async def count_voters(self) -> int:
         """Return the number of voters in etcd's membership, including stopped and undeclared ones."""
 

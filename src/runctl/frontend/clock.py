@@ -58,6 +58,24 @@ class ProcessClock:
         """Return a tick that the detector time has certainly passed, or None while most front-ends dispute it."""
         return self.state.get_passed_tick(get_monotonic_time())
 
+    def get_wall_tick(self) -> Tick:
+        return self._spec.convert_time_to_tick(self._context.read_wall_clock())
+
+    def get_time(self) -> ClusterTime | None:
+        self._read_clock_slew()
+        return self.state.get_time(get_monotonic_time())
+
+    def add_reference(self, reference: ClusterTime, request_time: float) -> None:
+        """`request_time` is the monotonic time of the request that `reference` answers."""
+        self._read_wall_clock()
+        self.state.add_reference(reference, request_time, get_monotonic_time())
+        self.updated.notify()
+
+    def copy_reference(self, reference: ClusterTime, request_time: float) -> None:
+        """Adopt `reference` even if it is a step. This is for a process that reads no front-end, and so has no vote."""
+        self._read_clock_slew()
+        self.state.copy_reference(reference, request_time, get_monotonic_time())
+
     async def follow_controller(self, call_controller: ControllerCall) -> None:
         async with asyncio.TaskGroup() as group:
             while True:
@@ -74,7 +92,7 @@ class ProcessClock:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def report_agreed_time(self) -> ClusterTime:
-        if self.state.get_agreed_offset() is not None and (time := self.state.get_time(get_monotonic_time())):
+        if self.state.has_reference and (time := self.state.get_time(get_monotonic_time())) and time.is_confirmed:
             return time
         raise RefusedError("this process has no confirmed detector time from a controller")
 
@@ -83,16 +101,14 @@ class ProcessClock:
         if self.state.needs_reference(request_time := get_monotonic_time()):
             self._read_wall_clock()
             with contextlib.suppress(TransportError):
-                reference = await call_controller(GetClusterTime(), REFERENCE_TIMEOUT_S)
-                self.state.add_reference(reference, request_time, get_monotonic_time())
-                self.updated.notify()
+                self.add_reference(await call_controller(GetClusterTime(), REFERENCE_TIMEOUT_S), request_time)
 
     def _read_clock_slew(self) -> None:
         if (slew_s := self._context.read_clock_slew()) is not None:
             self.state.record_slew(slew_s, get_monotonic_time())
 
     def _read_wall_clock(self) -> None:
-        self.state.set_wall_tick(self._spec.convert_time_to_tick(self._context.read_wall_clock()), get_monotonic_time())
+        self.state.set_wall_tick(self.get_wall_tick(), get_monotonic_time())
 
 
 class DetectorClock(ProcessClock):
@@ -105,6 +121,8 @@ class DetectorClock(ProcessClock):
         self._controller_peers = PeerPool(context.network)
         # The front-ends that gave no valid answer to their latest poll.
         self.unreachable: set[Address] = set()
+        # The front-ends whose latest answer said that they cannot cut trigger windows.
+        self.uncut_frontends: set[Address] = set()
         # When each front-end last gave an answer that violates the protocol.
         self.invalid_reply_times: dict[Address, float] = {}
         # When each front-end's clock last disagreed, and by how many ticks it was ahead.
@@ -165,6 +183,7 @@ class DetectorClock(ProcessClock):
             return
         if isinstance(reply, RingData) and is_reply_valid(reply, read_count=0):
             self.unreachable.discard(address)
+            (self.uncut_frontends.discard if reply.can_cut else self.uncut_frontends.add)(address)
             self.state.add_sample(address, reply.present_tick, request_time, get_monotonic_time())
         else:
             self.unreachable.add(address)

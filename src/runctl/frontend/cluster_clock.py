@@ -11,7 +11,7 @@ Either one only widens the offset's bounds, and the front-ends then decide where
 
 A cold start has no agreed time, so a first clock that is ahead of the wall clock is unconfirmed until it has lasted.
 One that is behind the wall clock causes no false loss, but until it has lasted it cannot prove that no data is due.
-A restarted readout process may read only a wrong front-end, so it also compares that with its predecessor's offset.
+A restarted readout process may read only a wrong front-end, so it gets the time with the grant of its epochs.
 
 Times are seconds on the monotonic clock. An offset is the detector time minus the monotonic time, in ticks.
 """
@@ -105,8 +105,6 @@ class ClusterClock:
         # The least by which the wall clock has been ahead of this clock since its latest step.
         self._wall_lead_ticks: int = MAX_TICK
         self.has_reference = False
-        # The offset of an earlier process on this server. A reboot resets the monotonic clock, so that nothing agrees.
-        self.cached_offset_ticks: int | None = None
         self._had_majority = False
         self._is_outvoted = False
 
@@ -141,10 +139,6 @@ class ClusterClock:
         return ClusterTime(
             Tick(to_ticks(now) + low), Tick(to_ticks(now) + high), now - self._start_time, self.is_confirmed
         )
-
-    def get_agreed_offset(self) -> int | None:
-        """Return the offset in ticks if it is confirmed and derives from a controller's clock, or else None."""
-        return self._bounds.low if self._bounds and self.is_confirmed and self.has_reference else None
 
     def list_errors(self) -> dict[Address, int]:
         """Return the ticks by which each front-end that disagrees is ahead. They are negative if it is behind."""
@@ -204,6 +198,15 @@ class ClusterClock:
         self.has_reference = True
         self.is_confirmed |= reference.is_confirmed and self._agrees_with(bounds)
 
+    def copy_reference(self, reference: ClusterTime, request_time: float, now: float) -> None:
+        """Replace this clock with a controller's."""
+        bounds = OffsetBounds.from_round_trip(reference.earliest_tick, reference.latest_tick, request_time, now)
+        if self._agrees_with(bounds):
+            self._narrow_bounds(bounds, now)
+        else:
+            self._step_clock(bounds, reference.age_s, now)
+        self.has_reference, self.is_confirmed = True, reference.is_confirmed
+
     def update_offset(self, now: float) -> None:
         self._count_votes(now)
         self._wall_lead_ticks = self.get_possible_lag_ticks(now)
@@ -221,14 +224,7 @@ class ClusterClock:
         if self.frontend_count or self.has_reference:
             return min(LASTING_S, to_seconds(lead_ticks))
         # No vote has chosen this offset, so it is no cluster clock after LASTING_S: its front-ends may be a minority.
-        if self._agrees_with_cache(self._bounds):
-            return 0.0
-        return math.inf if self._agrees_with_cache(self._wall_bounds) else to_seconds(lead_ticks)
-
-    def _agrees_with_cache(self, bounds: OffsetBounds) -> bool:
-        if (offset_ticks := self.cached_offset_ticks) is None:
-            return False
-        return bounds.agrees_with(OffsetBounds(offset_ticks, offset_ticks, bounds.time), WALL_CLOCK_TOLERANCE_TICKS)
+        return to_seconds(lead_ticks)
 
     def _measure_frontend_drift(self) -> int:
         """Return the median front-end's lead over this clock if it exceeds DRIFT_CHECK_TICKS, or else 0."""

@@ -7,7 +7,8 @@ records one for the future. Fragments that continue a read are passed on whateve
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 from runctl.frontend.cluster_clock import TOLERANCE_TICKS, ClusterClock
@@ -17,7 +18,7 @@ from runctl.model.frontend_faults import FrontendFault
 from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.spec import SlotSpec
 from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid, floor_to_grid, to_ticks
-from runctl.model.timing import IDLE_INTERVAL_S
+from runctl.model.timing import IDLE_INTERVAL_S, JITTER_S
 from runctl.protocol.base import Message
 from runctl.protocol.frontend import MAX_LATENCY_TICKS, PROBE_BYTES, RingData, RingRead
 
@@ -25,6 +26,10 @@ from runctl.protocol.frontend import MAX_LATENCY_TICKS, PROBE_BYTES, RingData, R
 PROBE_INTERVAL_S = 1.5 * IDLE_INTERVAL_S
 # Sums of a front-end's tick and a duration must stay below MAX_TICK. This is in the year 4308.
 MAX_FRONTEND_TICK = 2**62
+# A reply this close to the cluster clock shows no error that a further sample would have to measure.
+AGREED_TICKS = to_ticks(0.02)
+
+_get_gap_reason = attrgetter("gap_reason")
 
 
 class RingGeometry(NamedTuple):
@@ -53,6 +58,18 @@ class ReplyChecker:
         # The fault in the latest reply that makes every stream unreadable.
         self.fault: FrontendFault | None = None
         self.latency_ticks = 0
+        # The streams whose latest result had a fault or only gaps, and the time of the latest payload fault of any.
+        self.suspected_streams: set[tuple[SlotId, Stream]] = set()
+        self._payload_fault_time = -math.inf
+        # Before this time, no unsuspected stream of `_probed_slots` needs a probe.
+        self._probe_time = -math.inf
+        self._probed_slots: Sequence[SlotSpec] = ()
+        self._sample_time = -math.inf
+
+    def has_anomaly(self, now: float) -> bool:
+        """Return False only if no slot is suspected or has a fault. It is quicker than asking for each."""
+        has_held_fault = now - max(self._late_time, self._payload_fault_time) < FAULT_HOLD_S
+        return bool(self.fault or has_held_fault or self.suspected_streams)
 
     def is_suspected(self, slot: SlotSpec) -> bool:
         """Return whether `slot` cannot be read, or has begun to return only gaps."""
@@ -79,9 +96,13 @@ class ReplyChecker:
         return max(faults, key=lambda fault: fault.blocks_reading) if faults else None
 
     def plan_probes(
-        self, slots: Iterable[SlotSpec], reads: list[RingRead], geometry: RingGeometry, now: float
+        self, slots: Sequence[SlotSpec], reads: list[RingRead], geometry: RingGeometry, now: float
     ) -> list[RingRead]:
         """Return reads of one recent fragment for the streams that `reads` omit, so that faults show between runs."""
+        if now < self._probe_time and slots is self._probed_slots and not self.suspected_streams:
+            return []
+        result_times = [self._streams[slot.slot, stream].result_time for slot in slots for stream in slot.streams]
+        self._probed_slots, self._probe_time = slots, min(result_times, default=now) + PROBE_INTERVAL_S
         start_tick = Tick(self._newest_tick - geometry.grid_ticks)
         read_keys = {(read.slot, read.stream) for read in reads if read.start_tick <= self._newest_tick}
         return [
@@ -103,9 +124,7 @@ class ReplyChecker:
         if not isinstance(reply, RingData) or not is_reply_valid(reply, len(reads)):
             self.fault = FrontendFault.INVALID_REPLY
             return None
-        self._clock.add_sample(self._address, reply.present_tick, request_time, now)
-        self._clock.update_offset(now)
-        cluster_tick = self._clock.get_present_tick(now)
+        cluster_tick = self._sample_clock(reply.present_tick, request_time, now)
         self._check_latency(reply, geometry, now)
         self.fault = self._check_ring_position(reply, cluster_tick, geometry, request_time, now)
         confirmed_tick = MIN_TICK
@@ -122,6 +141,17 @@ class ReplyChecker:
         max_tick = Tick((cluster_tick or reply.present_tick) + TOLERANCE_TICKS)
         newest_tick = max(oldest_tick, min(reply.newest_tick, floor_to_grid(max_tick, geometry.grid_ticks)))
         return RingData(min(reply.present_tick, max_tick), oldest_tick, newest_tick, results, self.latency_ticks)
+
+    def _sample_clock(self, present_tick: Tick, request_time: float, now: float) -> Tick | None:
+        """Return the cluster clock. While the front-end agrees with it, it gets as few samples as between runs."""
+        cluster_tick = self._clock.get_present_tick(now)
+        is_agreed = cluster_tick and self._clock.is_confirmed and abs(present_tick - cluster_tick) < AGREED_TICKS
+        if is_agreed and now - self._sample_time < IDLE_INTERVAL_S - JITTER_S:
+            return cluster_tick
+        self._sample_time = now if is_agreed else -math.inf
+        self._clock.add_sample(self._address, present_tick, request_time, now)
+        self._clock.update_offset(now)
+        return self._clock.get_present_tick(now)
 
     def _check_latency(self, reply: RingData, geometry: RingGeometry, now: float) -> None:
         self.latency_ticks = min(max(0, reply.max_latency_ticks or 0), MAX_LATENCY_TICKS)
@@ -163,17 +193,26 @@ class ReplyChecker:
     def _check_result(
         self, read: RingRead, chunks: list[Chunk] | None, reply: RingData, geometry: RingGeometry, now: float
     ) -> list[Chunk]:
-        state = self._streams[read.slot, read.stream]
         if chunks is None:
-            state.record_result(FrontendFault.UNKNOWN_STREAM, False, now)
+            self._record_result(read, FrontendFault.UNKNOWN_STREAM, False, now)
         if not chunks:
             return []
         end_tick = min(ceil_to_grid(read.end_tick, geometry.grid_ticks), reply.newest_tick)
         chunks, fault = check_chunks(chunks, max(read.start_tick, reply.oldest_tick), end_tick)
         # A gap in a backlog says nothing about the link's present state.
         is_recent = bool(chunks) and reply.newest_tick - chunks[-1].end_tick <= MAX_LATENCY_TICKS
-        state.record_result(fault, is_recent and all(chunk.gap_reason for chunk in chunks), now)
+        self._record_result(read, fault, is_recent and all(map(_get_gap_reason, chunks)), now)
         return chunks
+
+    def _record_result(self, read: RingRead, fault: FrontendFault | None, is_gap_only: bool, now: float) -> None:
+        state = self._streams[key := (read.slot, read.stream)]
+        state.record_result(fault, is_gap_only, now)
+        if fault is FrontendFault.PAYLOAD_CHECKSUM:
+            self._payload_fault_time = now
+        if state.gap_time or state.blocking_fault:
+            self.suspected_streams.add(key)
+        else:
+            self.suspected_streams.discard(key)
 
 
 def _clip_gaps(chunks: list[Chunk], end_tick: Tick) -> list[Chunk]:

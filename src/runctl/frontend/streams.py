@@ -3,9 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from crc32c import crc32c
-
-from runctl.model.checksums import MIN_COMBINED_BYTES, combine_checksums
+from runctl.model.checksums import MIN_COMBINED_BYTES, combine_checksums, compute_crc32c
 from runctl.model.chunks import INDEX_ENTRY, Chunk
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import GapReason
@@ -66,13 +64,15 @@ def find_chunk_fault(chunk: Chunk) -> FrontendFault | None:
         return FrontendFault.INVALID_REPLY
     fault, tick = None, chunk.start_tick
     # The checksums of large payloads are right if they combine to the chunk's, which saves a second pass.
-    combined_checksum = crc32c(view[:offset]) if len(view) >= MIN_COMBINED_BYTES * chunk.fragment_count else None
+    combined_checksum = (
+        compute_crc32c(view[:offset]) if len(view) >= MIN_COMBINED_BYTES * chunk.fragment_count else None
+    )
     for end_tick, size, checksum in INDEX_ENTRY.iter_unpack(view[:offset]):
         if end_tick <= tick:
             return FrontendFault.INVALID_REPLY
         if size and combined_checksum is not None:
             combined_checksum = combine_checksums(combined_checksum, checksum, size)
-        elif checksum != (crc32c(view[offset : offset + size]) if size else 0):
+        elif checksum != (compute_crc32c(view[offset : offset + size]) if size else 0):
             fault = FrontendFault.PAYLOAD_CHECKSUM
         tick = end_tick
         offset += size

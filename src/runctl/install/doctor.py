@@ -15,14 +15,17 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
+from runctl.agent.cpu_counter import CpuCounter
 from runctl.agent.monitor_protocol import build_socket_address, list_socket_addresses
-from runctl.agent.startup import AGENT_LOCK_NAME, find_port_conflicts
+from runctl.agent.startup import AGENT_LOCK_NAME, describe_loopback_hosts, find_port_conflicts
+from runctl.agent.throttle import can_trace_children
 from runctl.api.errors import ApiError
 from runctl.client.client import Client
 from runctl.client.settings import ClientSettings
 from runctl.etcd.addresses import get_supervisor_address
-from runctl.etcd.binary import (
+from runctl.etcd_supervisor.binary import (
     PRODUCTION_VERSIONS,
+    RELEASES_URL,
     EtcdBinaryError,
     format_version,
     list_known_faults,
@@ -32,12 +35,13 @@ from runctl.etcd.binary import (
 from runctl.install.bundles import Bundle
 from runctl.install.frontend_check import FrontendChecker, ProtocolViolationError
 from runctl.model.formatting import format_bytes, format_count
-from runctl.model.health import format_names
-from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import DEFAULT_DISK_PATH, NodeSpec, iterate_server_nodes
+from runctl.model.frontend_settings import FrontendSettings
+from runctl.model.health import format_names, format_slots
+from runctl.model.identifiers import Address, NodeKind, Stream
+from runctl.model.spec import DEFAULT_DISK_PATH, ClusterSpec, NodeSpec, SlotSpec, iterate_server_nodes
 from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
-from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_keys
+from runctl.node.credentials import CA_BUNDLE_FILE, CLUSTER_KEY_FILE, read_keys
 from runctl.node.directories import resolve_disk_path
 from runctl.transport.errors import AuthenticationError, TransportError
 from runctl.transport.tcp import CONNECT_TIMEOUT_S, FrontendNetwork, TcpNetwork
@@ -69,6 +73,8 @@ def check_server(bundle: Bundle) -> Iterator[CheckResult]:
     yield from check_disks(bundle)
     if NodeKind.ETCD in bundle.server.roles:
         yield check_etcd()
+    if any(process.limits.cpus for process in bundle.spec.processes):
+        yield check_cpu_limits()
     yield asyncio.run(_check_reachability(bundle))
 
 
@@ -80,8 +86,24 @@ def check_etcd(fault_verdict: Verdict = Verdict.FAILED) -> CheckResult:
     version = read_etcd_version(binary)
     detail = f"{binary} is version {format_version(version)}"
     if faults := list_known_faults(version):
-        detail += f": {', and '.join(faults)}; for production, put etcd {PRODUCTION_VERSIONS}, on PATH"
+        detail += f": {', and '.join(faults)}; "
+        detail += f"for production, put etcd {PRODUCTION_VERSIONS}, on PATH ({RELEASES_URL})"
     return CheckResult("etcd", fault_verdict if faults else Verdict.OK, detail)
+
+
+def check_cpu_limits() -> CheckResult:
+    faults = []
+    try:
+        CpuCounter().close()
+    except OSError as error:
+        faults.append(
+            f"perf events are refused ({error.strerror}), so brief children can escape limits.cpus; "
+            "set kernel.perf_event_paranoid to 2"
+        )
+    if not can_trace_children():
+        faults.append("ptrace is refused, so limits.cpus sends SIGSTOP to programs; set kernel.yama.ptrace_scope to 1")
+    detail = ". ".join(faults) or "the kernel can count and throttle every child"
+    return CheckResult("limits", Verdict.WARNING if faults else Verdict.OK, detail)
 
 
 def check_api_servers(settings: ClientSettings) -> Iterator[CheckResult]:
@@ -97,27 +119,45 @@ def check_api_servers(settings: ClientSettings) -> Iterator[CheckResult]:
             yield CheckResult(f"api {endpoint}", verdict, detail)
 
 
-async def check_frontends(bundle: Bundle, addresses: list[Address]) -> list[CheckResult]:
-    network = FrontendNetwork(read_keys(bundle.credentials_directory / FRONTEND_KEY_FILE))
+def build_frontend_spec(settings: FrontendSettings, address: Address) -> ClusterSpec:
+    """Return what `check_frontends` needs to know of a cluster with only this front-end."""
+    streams = tuple(map(Stream, settings.streams))
+    return ClusterSpec(
+        name="",
+        ring_depth_s=settings.ring_depth_s,
+        grid_ticks=settings.grid_ticks,
+        utc_offset_s=settings.utc_offset_s,
+        slots=tuple(
+            SlotSpec(slot=slot, module="", frontend=address, streams=streams) for slot in settings.list_slots()
+        ),
+    )
+
+
+async def check_frontends(spec: ClusterSpec, keys: list[bytes], addresses: list[Address]) -> list[CheckResult]:
+    """The slots of a front-end that `spec` does not list are found by probing it."""
+    network = FrontendNetwork(keys)
     # For each front-end, the bounds of its clock minus the wall clock. They differ by one round trip.
     offset_bounds: list[tuple[float, float]] = []
 
     async def check_frontend(address: Address) -> CheckResult:
-        slots = [slot for slot in bundle.spec.slots if slot.frontend == address]
+        slots = [slot for slot in spec.slots if slot.frontend == address]
         try:
             with contextlib.closing(await network.connect(address)) as connection:
-                checker = FrontendChecker(connection, bundle.spec)
+                checker = FrontendChecker(connection, spec)
                 request_time = time.time()
-                frontend_time = to_seconds((await checker.read_rings([])).present_tick) - bundle.spec.utc_offset_s
+                frontend_time = to_seconds((await checker.read_rings([])).present_tick) - spec.utc_offset_s
                 offset_bounds.append((frontend_time - time.time(), frontend_time - request_time))
-                await checker.check_protocol(slots)
+                await checker.check_protocol(slots := slots or await checker.discover_slots(address))
         except (TransportError, ProtocolViolationError) as error:
             return CheckResult(f"front-end {address}", Verdict.FAILED, str(error))
-        return CheckResult(
-            f"front-end {address}",
-            Verdict.OK,
-            f"{format_count(len(slots), 'slot follows', 'slots follow')} the protocol",
-        )
+        detail = f"{format_count(len(slots), 'slot follows', 'slots follow')} the protocol"
+        if not checker.can_cut:
+            detail += ", but the front-end lacks SubmitDecisions, so each trigger on its slots is refused"
+            return CheckResult(f"front-end {address}", Verdict.WARNING, detail)
+        if not checker.slots_without_data:
+            return CheckResult(f"front-end {address}", Verdict.OK, detail)
+        detail += f", but the newest ticks of slot {format_slots(checker.slots_without_data)} are only gaps"
+        return CheckResult(f"front-end {address}", Verdict.WARNING, detail)
 
     results = await asyncio.gather(*map(check_frontend, addresses))
     return [*results, check_clocks(offset_bounds)] if offset_bounds else results
@@ -136,7 +176,7 @@ def check_clocks(offset_bounds: list[tuple[float, float]]) -> CheckResult:
 
 
 def _check_credentials(directory: Path) -> CheckResult:
-    secret_paths = sorted(path for path in directory.iterdir() if path.name != CA_BUNDLE_FILE)
+    secret_paths = sorted(path for path in directory.iterdir() if path.name != CA_BUNDLE_FILE and path.is_file())
     if exposed := [path.name for path in secret_paths if path.stat().st_mode & 0o077]:
         detail = f"other users may access {format_names(exposed)}; run `chmod -R go= {directory}`"
         return CheckResult("credentials", Verdict.FAILED, detail)
@@ -151,6 +191,8 @@ def _check_ports(bundle: Bundle) -> CheckResult:
         name = AGENT_LOCK_NAME if node.kind is NodeKind.AGENT else node.name
         return build_socket_address(directory, name) in bound_addresses
 
+    if cause := describe_loopback_hosts(bundle.spec, bundle.spec.list_daemons(bundle.server)):
+        return CheckResult("ports", Verdict.FAILED, cause)
     if conflicts := find_port_conflicts(
         node for node in bundle.spec.list_daemons(bundle.server) if not is_running(node)
     ):

@@ -1,17 +1,24 @@
 """Checks a front-end against docs/frontend-protocol.md. It only reads, so it is safe during a run."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterable
 
-from crc32c import crc32c
-
+from runctl.model.checksums import compute_crc32c
 from runctl.model.chunks import INDEX_ENTRY, Chunk, Fragment, is_chunk_intact, iterate_fragments
 from runctl.model.gaps import GapReason
-from runctl.model.identifiers import SlotId, Stream
-from runctl.model.names import MAX_SLOT_ID
+from runctl.model.identifiers import FRONTEND_STREAMS, Address, SlotId, Stream
+from runctl.model.names import MAX_SLOT_COUNT, MAX_SLOT_ID
 from runctl.model.spec import ClusterSpec, SlotSpec
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, to_seconds, to_ticks
-from runctl.protocol.frontend import MAX_LATENCY_TICKS, ReadRings, RingData, RingRead
+from runctl.protocol.frontend import (
+    MAX_LATENCY_TICKS,
+    ReadRings,
+    RingData,
+    RingRead,
+    SubmissionResults,
+    SubmitDecisions,
+)
 from runctl.transport.connection import Connection
 
 CALL_TIMEOUT_S = 2.0
@@ -19,6 +26,7 @@ CLOCK_SAMPLE_INTERVAL_S = 0.5
 CLOCK_RATE_TOLERANCE = 0.02
 SAMPLE_GRID_COUNT = 5
 SAMPLE_BYTES = 2**20
+DISCOVERY_SLOT_COUNT = 500
 
 
 class ProtocolViolationError(Exception):
@@ -29,13 +37,31 @@ class FrontendChecker:
     def __init__(self, connection: Connection, spec: ClusterSpec) -> None:
         self._connection = connection
         self._spec = spec
+        self.slots_without_data: set[SlotId] = set()
+        # False if the configuration has `trigger_types`, and the front-end lacks the optional request for them.
+        self.can_cut = True
+
+    async def discover_slots(self, address: Address) -> list[SlotSpec]:
+        """Return the slots below MAX_SLOT_COUNT that the front-end knows. A read of no ticks moves no data."""
+        streams: defaultdict[SlotId, list[Stream]] = defaultdict(list)
+        for first_slot in range(0, MAX_SLOT_COUNT, DISCOVERY_SLOT_COUNT):
+            slots = map(SlotId, range(first_slot, first_slot + DISCOVERY_SLOT_COUNT))
+            reads = [RingRead(slot, stream, MIN_TICK, MIN_TICK, 1) for slot in slots for stream in FRONTEND_STREAMS]
+            for read, result in zip(reads, (await self.read_rings(reads)).results, strict=True):
+                if result is not None:
+                    streams[read.slot].append(read.stream)
+        _check_rule(bool(streams), f"the front-end knows no slot below {MAX_SLOT_COUNT}")
+        _check_rule(len(streams) < MAX_SLOT_COUNT, "the result for an unknown slot is not nil")
+        return [SlotSpec(slot=slot, module="", frontend=address, streams=tuple(streams[slot])) for slot in streams]
 
     async def check_protocol(self, slots: Iterable[SlotSpec]) -> None:
         """Raise ProtocolViolationError for the first rule that the front-end breaks."""
         await self._check_clock_rate()
         for slot in slots:
-            for stream in slot.streams:
+            for stream in slot.declared_streams:
                 await self._check_stream(slot.slot, stream)
+            if self._spec.trigger_types:
+                await self._check_trigger_streams(slot)
         unknown_slot = next(SlotId(slot) for slot in range(MAX_SLOT_ID, 0, -1) if slot not in self._spec.slots_by_id)
         reply = await self.read_rings([RingRead(unknown_slot, Stream.REDUCED, MIN_TICK, MAX_TICK, 1)])
         _check_rule(reply.results[0] is None, f"the result for the unknown slot {unknown_slot} is not nil")
@@ -65,6 +91,16 @@ class FrontendChecker:
             )
         return reply
 
+    async def _check_trigger_streams(self, slot: SlotSpec) -> None:
+        """No decision is submitted, because it would become a record of an open run."""
+        if not (await self.read_rings([])).can_cut:
+            self.can_cut = False
+            return
+        reply = await self._connection.call(SubmitDecisions(), CALL_TIMEOUT_S)
+        _check_rule(isinstance(reply, SubmissionResults), f"the reply to SubmitDecisions is {type(reply).__name__}")
+        for stream in slot.trigger_streams:
+            await self._check_stream(slot.slot, stream)
+
     async def _check_clock_rate(self) -> None:
         loop = asyncio.get_running_loop()
         interval_s = max(CLOCK_SAMPLE_INTERVAL_S, 2 * to_seconds(self._spec.grid_ticks))
@@ -85,6 +121,8 @@ class FrontendChecker:
         recent = RingRead(slot, stream, start_tick, end_tick, SAMPLE_BYTES)
         try:
             first, second = await self._read_fragments(recent), await self._read_fragments(recent)
+            if not first:
+                self.slots_without_data.add(slot)
             is_stable = all(second.get(tick, fragment) == fragment for tick, fragment in first.items())
             _check_rule(is_stable, "two reads of the same ticks returned different fragments")
             oldest = await self._read_fragments(RingRead(slot, stream, MIN_TICK, MAX_TICK, 1))
@@ -119,7 +157,7 @@ class FrontendChecker:
                 start_tick // grid_ticks == (end_tick - 1) // grid_ticks,
                 f"the fragment at tick {start_tick} crosses a multiple of grid_ticks={grid_ticks}",
             )
-            _check_rule(crc32c(payload) == checksum, f"the fragment at tick {start_tick} has a wrong CRC-32C")
+            _check_rule(compute_crc32c(payload) == checksum, f"the fragment at tick {start_tick} has a wrong CRC-32C")
         return fragments
 
 

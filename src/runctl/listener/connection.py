@@ -9,6 +9,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from typing import NamedTuple
 
 from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, Message, TopicPartition
 
@@ -24,8 +25,23 @@ _REPLAY_OFFSET = -2000 - REPLAYED_MESSAGE_COUNT
 _MAX_PROBE_INTERVAL_S = 5.0
 _MISSING_TOPIC_INTERVAL_S = 0.5
 _POLL_TIMEOUT_S = 0.05
-# librdkafka has one error code for rejected credentials and for a token server that cannot be reached.
-_REJECTION_PATTERN = re.compile(r"invalid_(client|grant)|unauthorized_client|SASL authentication error")
+_PROBE_INTERVAL_AFTER_REJECTION_S = 1.0
+# librdkafka has one error code for every failure of an authentication, so only its text identifies a server's refusal.
+# The text names the request or response if that was lost, timed out or was malformed.
+_REJECTION_PATTERN = re.compile(
+    r"invalid_(client|grant)|unauthorized_client|SASL authentication error: (?!SaslAuthenticate(Request|Response))"
+)
+
+
+class Rejection(NamedTuple):
+    """`time` is monotonic."""
+
+    time: float
+    cause: str
+
+
+def detect_rejection(error: KafkaError) -> Rejection | None:
+    return Rejection(time.monotonic(), error.str()) if _REJECTION_PATTERN.search(error.str()) else None
 
 
 class FeedConnection:
@@ -49,11 +65,18 @@ class FeedConnection:
         self._end_offsets: dict[Partition, int] = {}
         self._metadata_replies: queue.SimpleQueue[tuple[str, list[int] | KafkaError]] = queue.SimpleQueue()
         self._closed = threading.Event()
-        # Why the feed has rejected the credentials of either consumer, if it has.
-        self.rejection = ""
+        # The first rejection of each consumer since its requests last succeeded.
+        self._fetch_rejection: Rejection | None = None
+        self._metadata_rejection: Rejection | None = None
         self._consumer = feed.create_consumer(settings.broker, settings.credentials_path, self._handle_client_error)
-        metadata_consumer = feed.create_consumer(settings.broker, settings.credentials_path, self._record_rejection)
+        metadata_consumer = feed.create_consumer(
+            settings.broker, settings.credentials_path, self._handle_metadata_client_error
+        )
         threading.Thread(target=self._find_partitions, args=[metadata_consumer], daemon=True).start()
+
+    @property
+    def rejection(self) -> Rejection | None:
+        return self._fetch_rejection or self._metadata_rejection
 
     def poll(self) -> None:
         while not self._metadata_replies.empty():
@@ -79,6 +102,8 @@ class FeedConnection:
             self._end_offsets[partition] = record.offset() or 0
             self._histories[partition].record_end(self._end_offsets[partition])
             self._monitor.record_end(partition, time.monotonic())
+            if self._fetch_rejection and self._monitor.find_oldest_end_time() > self._fetch_rejection.time:
+                self._fetch_rejection = None
         else:
             logger.warning("Kafka reports: %s", error.str())
             self._monitor.record_error(record.topic(), error.str())
@@ -92,18 +117,18 @@ class FeedConnection:
 
     def _probe_idle_partitions(self) -> None:
         """A topic can be empty for years. After a seek, its next successful fetch reports its end again."""
+        interval_s = min(self._probe_interval_s, _PROBE_INTERVAL_AFTER_REJECTION_S if self.rejection else math.inf)
         for partition in list(self._end_offsets):
-            if time.monotonic() - self._monitor.get_end_time(partition) >= self._probe_interval_s:
+            if time.monotonic() - self._monitor.get_end_time(partition) >= interval_s:
                 # After a failed seek, no end is reported, which leads to a new connection.
                 with contextlib.suppress(KafkaException):
                     self._consumer.seek(TopicPartition(*partition, self._end_offsets.pop(partition)))
 
-    def _record_rejection(self, error: KafkaError) -> None:
-        if _REJECTION_PATTERN.search(error.str()):
-            self.rejection = error.str()
+    def _handle_metadata_client_error(self, error: KafkaError) -> None:
+        self._metadata_rejection = self._metadata_rejection or detect_rejection(error)
 
     def _handle_client_error(self, error: KafkaError) -> None:
-        self._record_rejection(error)
+        self._fetch_rejection = self._fetch_rejection or detect_rejection(error)
         if not self.rejection and error.code() != KafkaError._ALL_BROKERS_DOWN:
             self._monitor.record_error(None, error.str())
 
@@ -130,6 +155,7 @@ class FeedConnection:
                 # The error callback of the other consumer names the cause of a timeout.
                 with contextlib.suppress(KafkaException):
                     metadata = consumer.list_topics(topic, self._probe_interval_s).topics[topic]
+                    self._metadata_rejection = None
                     self._metadata_replies.put((topic, metadata.error or list(metadata.partitions)))
                     if not metadata.error:
                         interval_s = self._probe_interval_s

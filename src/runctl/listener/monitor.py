@@ -58,6 +58,9 @@ class FeedMonitor:
     def find_oldest_end_time(self) -> float:
         return min(self._end_times.values(), default=-math.inf)
 
+    def find_newest_end_time(self) -> float:
+        return max(self._end_times.values(), default=-math.inf)
+
     def has_heard_all_topics(self) -> bool:
         return all(self._get_contact_time(topic) > self._start_time for topic in self.topics)
 

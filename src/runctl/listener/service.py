@@ -24,6 +24,9 @@ SENDER_COUNT = 4
 # Each connection to GCN requests two tokens, so the time between failed connections doubles from the first value.
 MIN_RECONNECT_INTERVAL_S = 10.0
 MAX_RECONNECT_INTERVAL_S = 600.0
+# After a rejection, the consumers stay open until no partition has been fetched for this long. It is less than the
+# 10 s after which librdkafka requests another token.
+REJECTION_TIMEOUT_S = 5.0
 # A request that has timed out can still be applied after a later one, so the current alarm is sent again this often.
 _ALARM_REPEAT_INTERVAL_S = 10.0
 _ALARM_INTERVAL_S = 0.5
@@ -65,29 +68,38 @@ class Listener:
             with contextlib.closing(connection):
                 self._read_until_failure(connection)
             if connection.rejection:
-                self._rejection = connection.rejection
-                self._alarm = self._decide_alarm()
+                logger.warning("disconnecting for %g s: %s", self._reconnect_interval_s, self._rejection)
                 time.sleep(self._reconnect_interval_s)
-            logger.warning("reconnecting: %s", connection.rejection or "not every partition has been fetched")
+            else:
+                logger.warning("reconnecting: not every partition has been fetched")
             self._reconnect_interval_s = min(2 * self._reconnect_interval_s, MAX_RECONNECT_INTERVAL_S)
 
     def _read_until_failure(self, connection: FeedConnection) -> None:
         """A consumer survives outages, but it can keep wrong state, such as a deleted topic's leader epoch."""
         fetched_time = time.monotonic()
-        while not connection.rejection and time.monotonic() - fetched_time < self._reconnect_interval_s:
+        while time.monotonic() < self._find_close_time(connection, fetched_time):
             if not all(thread.is_alive() for thread in self._threads):
                 raise RuntimeError("a request to the cluster has failed with the exception above")
             connection.poll()
             if (end_time := self._monitor.find_oldest_end_time()) > fetched_time:
                 fetched_time = end_time
                 self._rejection, self._reconnect_interval_s = "", MIN_RECONNECT_INTERVAL_S
+            if rejection := connection.rejection:
+                self._rejection = rejection.cause
             self._alarm = self._decide_alarm()
+
+    def _find_close_time(self, connection: FeedConnection, fetched_time: float) -> float:
+        """While credentials are rejected, a socket that still fetches could not be replaced, so it stays open."""
+        if rejection := connection.rejection:
+            return max(rejection.time, self._monitor.find_newest_end_time()) + REJECTION_TIMEOUT_S
+        return fetched_time + self._reconnect_interval_s
 
     def _decide_alarm(self) -> ListenerAlarm | None:
         timeout_s = self._settings.silence_timeout_s
         if self._rejection:
             remedy = f"correct {self._settings.credentials_path}, and restart the process"
-            return ListenerAlarm(f"the alert feed rejects the credentials: {self._rejection}", remedy, True)
+            is_silent = time.monotonic() - self._monitor.find_oldest_end_time() >= REJECTION_TIMEOUT_S
+            return ListenerAlarm(f"the alert feed rejects the credentials: {self._rejection}", remedy, is_silent)
         if topics := self._monitor.describe_silent_topics(time.monotonic() - timeout_s):
             cause = f"the alert feed has been silent for over {timeout_s:g} s: {', '.join(topics)}"
             return ListenerAlarm(cause, "check the link to the internet, the broker and the credentials", True)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from runctl.log.fencing import FenceAnswer, compute_fenced_tick, list_found_extents, omit_dropped_epochs
 from runctl.log.horizon import ExaminedTicks, find_horizon
+from runctl.log.skipped import list_forgotten_skips
 from runctl.model.extents import (
     Extent,
     accumulate_epochs,
@@ -22,7 +23,16 @@ from runctl.model.extents import (
     replace_extents,
     select_extents,
 )
-from runctl.model.gaps import Gap, GapReason, clip_gaps, intersect_gaps, list_gap_ranges, merge_gaps, select_gaps
+from runctl.model.gaps import (
+    Gap,
+    GapReason,
+    clip_gaps,
+    intersect_gaps,
+    list_gap_ranges,
+    merge_gaps,
+    rank_observation,
+    select_gaps,
+)
 from runctl.model.identifiers import Epoch, Stream
 from runctl.model.leases import Lease, LogState, SlotRecord, WriterRole
 from runctl.model.ticks import (
@@ -39,7 +49,7 @@ from runctl.model.ticks import (
 )
 from runctl.protocol.storage import FenceEntry
 
-# An unrecorded alert that none of the slot's writers holds can reach further back than `LogFacts.requestable_tick`.
+# A request for an older skipped range needs the archive, once that range is trimmed.
 MIN_SKIPPED_COUNT = 8
 # For each log, one decision adds, finalizes and trims at most this many extents each, and adds at most this many
 # losses. So it fits in an etcd transaction, however long the control plane was down. It also examines only about this
@@ -56,9 +66,13 @@ class LogFacts(Struct, kw_only=True):
     # Both are sorted and disjoint.
     committed_extents: list[Extent] = []
     committed_losses: list[Gap] = []
+    # Trimmed ticks that the archive has reported as `not_requested`.
+    archived_skips: list[TickRange] = []
     reported_extents: list[Extent] = []
     reported_losses: list[Gap] = []
-    # What the slot's present state explains. Except for an outage, it applies after the last reported loss.
+    # They include every stored gap of `reported_extents`.
+    stored_gap_ranges: list[TickRange] = []
+    # What the slot's present state explains. Full disks explain only the ticks after the last reported loss.
     unsavable: list[Gap] = []
     requested: list[TickRange] = []
     # Whether `requested` has every undecided tick that a writer can have been asked to save. That is never known of a
@@ -108,7 +122,7 @@ def decide_slot(
 ) -> SlotDecision:
     decision = SlotDecision(replace(record, logs=dict(record.logs)))
     fence_ticks = dict.fromkeys(logs, MIN_TICK)
-    has_requested_hole = has_unexamined_ticks = False
+    has_requested_hole = has_expired_tail = has_unexamined_ticks = False
     for stream, all_facts in logs.items():
         examined = _select_examined_ticks(record.logs[stream], stream, all_facts, answers.values())
         facts = replace(
@@ -132,12 +146,16 @@ def decide_slot(
         open_holes = clip_ranges(holes[:-1], decision.record.logs[stream].final_tick, MAX_TICK)
         has_requested_hole |= bool(open_holes and intersect_ranges(open_holes, facts.requested))
         has_requested_hole |= _has_undecided_history(decision.record.logs[stream], facts, holes)
+        # An open run's hole that no data follows yet. It grows during an outage, so only its first loss is awaited.
+        if record.is_rebuilding and stream not in decision.losses:
+            tail = clip_ranges(holes[-1:], decision.record.logs[stream].final_tick, facts.expired_tick)
+            has_expired_tail |= bool(intersect_ranges(tail, facts.requested))
 
     def is_finished(lease: Lease) -> bool:
         # A lease that explains a hole, by a lost node or by a forgotten record, stays until the hole is committed.
         excluded_nodes = () if has_requested_hole else lost_nodes
         is_fenced = all(compute_fenced_tick(lease, stream, answers, excluded_nodes) == MAX_TICK for stream in logs)
-        explains_hole = has_requested_hole and lease.writer is None
+        explains_hole = (has_requested_hole or has_expired_tail) and lease.writer is None
         is_decided = not decision.is_partial and not has_unexamined_ticks
         return is_fenced and not decision.copies and is_decided and not explains_hole
 
@@ -223,9 +241,21 @@ def _add_extents(
     included = limit_extent_changes(extents, added)
     if len(included) < len(added):
         decision.is_partial, decision.omitted_ticks[stream] = True, added[len(included)].start_tick
+    _add_uncounted_ranges(decision, stream, facts, answers, included)
     if (extents := replace_extents(extents, [], included)) != facts.committed_extents:
         decision.extents[stream] = extents
     return subtract_ranges([(MIN_TICK, MAX_TICK)], covered)
+
+
+def _add_uncounted_ranges(
+    decision: SlotDecision, stream: Stream, facts: LogFacts, answers: Collection[FenceAnswer], added: list[Extent]
+) -> None:
+    found = [tick_range for answer in answers for tick_range in answer.inventories[stream].stored_gap_ranges]
+    candidates = facts.stored_gap_ranges + found
+    if candidates and (ranges := intersect_ranges(list_extent_ranges(added), candidates)):
+        state = decision.record.logs[stream]
+        decision.record.logs[stream] = replace(state, uncounted=tuple(merge_ranges([*state.uncounted, *ranges])))
+        decision.is_urgent = True
 
 
 def limit_extent_changes(committed: list[Extent], changes: list[Extent]) -> list[Extent]:
@@ -281,7 +311,7 @@ def _close_holes(
     if facts.archived is None and intersect_ranges(facts.history, state.skipped):
         return MIN_TICK
     closable = list_closable_holes(facts, holes, horizon_tick)
-    if facts.archived != []:
+    if facts.archived is None or facts.archived:
         # Storage nodes that were replaced since a trim know neither the trim nor the data, so such a hole is no loss.
         archived = facts.requested if facts.archived is None else intersect_ranges(facts.requested, facts.archived)
         closable = clip_ranges(closable, MIN_TICK, min(intersect_ranges(closable, archived), default=(MAX_TICK,))[0])
@@ -297,14 +327,15 @@ def _close_holes(
     # These ticks may have been saved: a node has a damaged copy, or only a declaration has fenced them.
     damaged = [tick_range for answer in answers.values() for tick_range in answer.inventories[stream].damaged]
     destroyed = closed and intersect_ranges(closed, [*damaged, (find_fenced_tick(()), MAX_TICK)])
-    losses = _list_new_losses(facts, [*state.skipped, *closed], destroyed, record.no_capacity_tick)
+    forgotten = _list_forgotten_skips(decision, stream, facts)
+    losses = _list_new_losses(facts, [*forgotten, *state.skipped, *closed], destroyed, record.is_rebuilding)
     # Data that full disks cannot copy holds back the final tick, but not the losses after it.
-    final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick)
+    final_tick = min(subtract_ranges(holes, closed)[0][0], uncopied_tick, *(ticks[0] for ticks in state.uncounted))
     limit_tick = _find_limit_tick(decision, stream, facts, final_tick, losses)
     decision.is_partial |= limit_tick < MAX_TICK
     final_tick = max(state.final_tick, decision.trimmed_ticks.get(stream, MIN_TICK), min(final_tick, limit_tick))
     losses, closed = clip_gaps(losses, MIN_TICK, limit_tick), clip_ranges(closed, MIN_TICK, final_tick)
-    skipped = merge_ranges([*state.skipped, *closed])
+    skipped, forgotten_tick = merge_ranges([*state.skipped, *closed]), state.forgotten_tick
     if losses:
         decision.losses[stream] = losses
     if closed or losses:
@@ -312,14 +343,26 @@ def _close_holes(
         skipped = subtract_ranges(skipped, clip_ranges(facts.requested, MIN_TICK, limit_tick))
         # A writer that has just restarted may not have its agent's alerts yet, so no range is forgotten at once.
         retained_tick = min(facts.requestable_tick, state.final_tick)
-        skipped = skipped[-max(MIN_SKIPPED_COUNT, sum(end > retained_tick for _, end in skipped)) :]
+        kept_count = max(MIN_SKIPPED_COUNT, sum(end > retained_tick for _, end in skipped))
+        forgotten_tick = max([forgotten_tick, *(end for _, end in skipped[:-kept_count])])
+        skipped = skipped[-kept_count:]
     frontend_gaps = _list_frontend_gaps(state, facts, subtract_ranges(holes, closed), final_tick)
     if new_gaps := subtract_ranges(frontend_gaps, state.frontend_gaps):
         decision.has_new_reasons = True
         decision.is_urgent |= bool(subtract_ranges(new_gaps, closable))
     final_epoch = _finalize_epochs(decision, stream, facts, final_tick)
-    record.logs[stream] = LogState(final_tick, final_epoch, tuple(skipped), tuple(frontend_gaps))
+    record.logs[stream] = LogState(
+        final_tick, final_epoch, tuple(skipped), tuple(frontend_gaps), forgotten_tick, state.uncounted
+    )
     return fence_tick
+
+
+def _list_forgotten_skips(decision: SlotDecision, stream: Stream, facts: LogFacts) -> list[TickRange]:
+    """The archive's recovery examines the past runs and dumps of a log that is rebuilt."""
+    requested = subtract_ranges(facts.requested, facts.history) if facts.history else facts.requested
+    trimmed_tick = decision.trimmed_ticks.get(stream, facts.trimmed_tick)
+    records = facts.committed_extents, facts.committed_losses
+    return list_forgotten_skips(decision.record.logs[stream], requested, trimmed_tick, *records, facts.archived_skips)
 
 
 def _list_frontend_gaps(
@@ -357,7 +400,7 @@ def _trim_archived_hole(
 
 
 def _list_new_losses(
-    facts: LogFacts, gap_ranges: list[TickRange], destroyed: list[TickRange], no_capacity_tick: Tick
+    facts: LogFacts, gap_ranges: list[TickRange], destroyed: list[TickRange], is_rebuilding: bool
 ) -> list[Gap]:
     """Return the requested ticks of `gap_ranges` as losses, and the committed losses whose reason must change."""
     # A window that etcd learned of late may have requested `alert_late` ticks in time.
@@ -365,7 +408,7 @@ def _list_new_losses(
     # The loss index lets no other reason replace `alert_late`.
     losses = [replace(gap, reason=GapReason.RING_OVERRUN) for gap in intersect_gaps(late_losses, facts.timely)]
     if lost := intersect_ranges(facts.requested, gap_ranges):
-        losses += _classify_losses(lost, facts, destroyed, no_capacity_tick)
+        losses += _classify_losses(lost, facts, destroyed, is_rebuilding)
     return merge_gaps(losses)
 
 
@@ -401,18 +444,18 @@ def _finalize_epochs(decision: SlotDecision, stream: Stream, facts: LogFacts, fi
 
 
 def _classify_losses(
-    lost: list[TickRange], facts: LogFacts, destroyed: list[TickRange], no_capacity_tick: Tick
+    lost: list[TickRange], facts: LogFacts, destroyed: list[TickRange], is_rebuilding: bool
 ) -> list[Gap]:
     """Give each tick of `lost` the first reason that applies to it."""
+    reported_tick = max([MIN_TICK, *(gap.end_tick for gap in facts.reported_losses)])
+    # A writer that starts just after an outage has not seen it, and reports its last ticks as an overrun.
+    unsavable = [gap for gap in facts.unsavable if gap.reason is not GapReason.STORAGE_FULL]
+    unsavable += clip_gaps(facts.unsavable, reported_tick, MAX_TICK)
     explanations = [
         *(Gap(*tick_range, GapReason.ALERT_LATE) for tick_range in subtract_ranges(lost, facts.timely)),
         *(Gap(*tick_range, GapReason.STORAGE_LOST) for tick_range in destroyed),
-        *(gap for gap in facts.reported_losses if gap.reason is not GapReason.RING_OVERRUN),
-        Gap(MIN_TICK, no_capacity_tick, GapReason.NO_CAPACITY),
-        # A writer that starts just after the outage has not seen it, and reports its last ticks as an overrun.
-        *(gap for gap in facts.unsavable if gap.reason is GapReason.FRONTEND_DOWN),
-        Gap(MIN_TICK, max([MIN_TICK, *(gap.end_tick for gap in facts.reported_losses)]), GapReason.RING_OVERRUN),
-        *facts.unsavable,
-        Gap(MIN_TICK, MAX_TICK, GapReason.RING_OVERRUN),
+        *sorted([*facts.reported_losses, *unsavable], key=rank_observation),
+        # A hole in a rebuilt log may be any loss that etcd has forgotten, or data whose disks have been replaced.
+        Gap(MIN_TICK, MAX_TICK, GapReason.CAUSE_UNKNOWN if is_rebuilding else GapReason.RING_OVERRUN),
     ]
     return intersect_gaps(select_gaps(explanations), lost)

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from runctl.model.identifiers import Incarnation
-from runctl.model.timing import JITTER_S
+from runctl.model.timing import JITTER_S, STALL_TIMEOUT_S
 from runctl.protocol.storage import Priority
 
 # The time constant with which a node's delays are averaged.
@@ -25,6 +25,8 @@ ASSUMED_BYTES_PER_S = 60e6
 # A busy node answers probes, so only this much of the wait for its disk counts in the interval between its replies.
 # Otherwise a saturated node that loses power would be awaited for a second.
 MAX_BUSY_INTERVAL_S = 0.1
+# A request that takes longer than this can make a writer avoid its node.
+SLOW_REPLY_S = 2 * JITTER_S
 
 
 @dataclass(slots=True)
@@ -55,6 +57,14 @@ class NodeStatus:
     progress_time: float = -math.inf
     peak_interval_s: float = 0.0
     peak_append_bytes: float = 0.0
+    # Since its last quick append: when its first slow reply arrived, and when its latest slow request was sent.
+    slow_reply_time: float = math.inf
+    slow_send_time: float = -math.inf
+
+    @property
+    def is_repeatedly_slow(self) -> bool:
+        """One stall delays all the requests that are open, so it takes a later one to show a lasting fault."""
+        return self.slow_send_time - self.slow_reply_time >= SMOOTHING_S
 
     @property
     def has_backlog(self) -> bool:
@@ -77,14 +87,32 @@ class NodeStatus:
         self.disk_s = _smooth_delay(self.disk_s, disk_s - overtaken_s, now - self.append_time)
         self.append_time = now
         self.record_progress(now)
+        if now - send_time > SLOW_REPLY_S:
+            self._record_slow_reply(send_time, now)
+        else:
+            self.slow_reply_time = math.inf
 
     def record_probe(self, send_time: float, disk_s: float, sync_latency_s: float, now: float) -> None:
         self.disk_s = _smooth_delay(self.disk_s, disk_s, now - max(self.append_time, self.probe_time))
         self.round_trip_s, self.sync_latency_s, self.probe_time = now - send_time, sync_latency_s, now
+        if self.round_trip_s + disk_s > SLOW_REPLY_S:
+            self._record_slow_reply(send_time, now)
 
     def record_progress(self, now: float) -> None:
         self.progress_time = now
         self.is_overdue = self.is_stalled = False
+
+    def record_admission(self, boot_id: Incarnation | None, min_priority: Priority, is_busy: bool) -> bool:
+        """Take these fields of an `AppendReply`, and return whether the node admits other appends than before."""
+        has_changed = (self.boot_id, self.min_priority) != (boot_id, min_priority)
+        self.boot_id, self.min_priority, self.is_busy = boot_id, min_priority, is_busy
+        return has_changed
+
+    def record_silence(self, silent_s: float) -> None:
+        self.is_stalled = silent_s > STALL_TIMEOUT_S
+
+    def mark_overdue(self) -> None:
+        self.is_overdue = True
 
     def has_recent_append(self, now: float) -> bool:
         return now - self.append_time < SAMPLE_LIFETIME_S
@@ -94,6 +122,9 @@ class NodeStatus:
         interval_s = self._get_recent_interval(now)
         measured_bytes_per_s = self.peak_append_bytes / interval_s if interval_s else 0.0
         return max(interval_s, byte_count / max(measured_bytes_per_s, ASSUMED_BYTES_PER_S))
+
+    def _record_slow_reply(self, send_time: float, now: float) -> None:
+        self.slow_reply_time, self.slow_send_time = min(self.slow_reply_time, now), send_time
 
     def _get_recent_interval(self, now: float) -> float:
         return self.peak_interval_s if self.has_recent_append(now) else 0.0

@@ -14,6 +14,9 @@ MIN_COPYSET_LIFETIME_S = 1.0
 # A node behind a lossy link answers most probes at once. A writer that returned to it in a dump would fall seconds
 # behind before it left the node again, so dumps return to the nodeset's order only after this long.
 DUMP_RETURN_DELAY_S = 120.0
+# A local copy needs no link and less CPU time, so a writer tries it again sooner, even under load. If the disk is still
+# slow, that costs up to MIN_COPYSET_LIFETIME_S of backlog.
+LOCAL_RETURN_DELAY_S = 20.0
 # One duration is clearly longer than another if it exceeds this multiple of it by more than the jitter.
 CLEARLY_SLOWER_FACTOR = 1.25
 # Appends of less than this size are late for lack of CPU time or by packet loss, and not because a link is saturated.
@@ -135,6 +138,8 @@ def choose_copyset(
             kept = [replica for replica in previous.copyset if replica in responsive]
         elif age_s < (DUMP_RETURN_DELAY_S if priority is Priority.DUMP else SAMPLE_LIFETIME_S) or best_s > jitter_s:
             kept = [replica for replica in previous.copyset if replica in fast]
+            if age_s >= LOCAL_RETURN_DELAY_S and fast and fast[0] == candidates[0] and nodes[fast[0].node].is_local:
+                kept.insert(0, fast[0])
     if best_s > jitter_s and (local := _list_relieving_replicas(responsive, nodes, completions_s, best_s, jitter_s)):
         kept = sorted([*local, *kept], key=lambda replica: completions_s[replica.node])
     copyset = take_row_copyset([*kept, *fast], lease.replica_count, rows_by_rack)

@@ -98,10 +98,9 @@ def omit_dropped_epochs(
     omitted if it is in `unrequested`, which has ticks that no lease can have been asked to save.
     """
     inventory = answer.inventories[stream]
-    listed_epochs = {epoch for lease in record.leases for epoch in lease.epochs}
 
     def is_dropped(epoch: Epoch) -> bool:
-        return epoch <= record.last_epoch and epoch not in listed_epochs
+        return epoch <= record.last_epoch and not any(epoch in lease.epochs for lease in record.leases)
 
     def may_have_lost_ticks(replica: StorageReplica) -> bool:
         other = answers.get(replica.node)

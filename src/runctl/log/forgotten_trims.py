@@ -2,7 +2,7 @@
 
 Suppose that etcd is lost, the storage disks were replaced since a trim, and the file's archivers are declared lost or
 lack their volumes. Nothing then shows the trim. A loss in the log would be final, and would be archived in place of the
-data. So the log is trimmed instead, and the run controller lists trimmed ticks without a file as `storage_lost` until
+data. So the log is trimmed instead, and the run controller lists trimmed ticks without a file as `cause_unknown` until
 one returns.
 """
 

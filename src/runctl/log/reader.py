@@ -41,17 +41,23 @@ class LogReader:
         return self._suspected_until.get(node, 0) > asyncio.get_running_loop().time()
 
     async def read_chunks(
-        self, layouts: LogLayoutList, layout: LogLayout, start_tick: Tick, end_tick: Tick, max_bytes: int
+        self,
+        layouts: LogLayoutList,
+        layout: LogLayout,
+        start_tick: Tick,
+        end_tick: Tick,
+        max_bytes: int,
+        is_header_only: bool = False,
     ) -> list[Chunk]:
         """Return consecutive chunks that cover a non-empty prefix of [start_tick, end_tick).
 
         Both ticks must be on the grid or at a record boundary, and inside the range for which `layout` was requested.
-        `layouts` supplies the addresses.
+        `layouts` supplies the addresses. `is_header_only` is as in ReadLog.
         """
         record = find_first_record(layout, start_tick, end_tick)
         if isinstance(record, Gap):
             return [build_gap_chunk(record)]
-        request = ReadLog(layout.slot, layout.stream, start_tick, record.end_tick, max_bytes)
+        request = ReadLog(layout.slot, layout.stream, start_tick, record.end_tick, max_bytes, is_header_only)
         chunks = await self._read_any_replica(layouts, record, layout.fallback_nodes, request)
         return [replace(chunk, epoch=record.epoch) for chunk in chunks]
 

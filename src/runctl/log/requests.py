@@ -1,16 +1,19 @@
 """What the schedule asks of one log. It does no I/O."""
 
+from collections.abc import Iterable
 from functools import cached_property
 
 from msgspec.structs import replace
 
 from runctl.model.gaps import Gap, GapReason, select_gaps
 from runctl.model.identifiers import Stream
-from runctl.model.schedule import Schedule, compute_requested_ranges, list_timely_ranges
+from runctl.model.schedule import Exclusion, Schedule, Window, compute_requested_ranges, list_timely_ranges
 from runctl.model.spec import SlotSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, clip_ranges, intersect_ranges, subtract_ranges
-from runctl.protocol.leases import CaptureState
+from runctl.model.ticks import MIN_TICK, Tick, TickRange, clip_ranges, intersect_ranges, subtract_ranges
 from runctl.protocol.storage import Priority
+
+# Of several that apply to a tick, the first is its reason.
+_UNSAVABLE_REASONS = (GapReason.FRONTEND_DOWN, GapReason.NO_CAPACITY, GapReason.STORAGE_FULL, GapReason.CAUSE_UNKNOWN)
 
 
 class LogRequest:
@@ -19,6 +22,7 @@ class LogRequest:
     ) -> None:
         self._windows = [window for window in schedule.windows if window.covers_stream(slot, stream)]
         self._windows.sort(key=lambda window: window.accepted_tick)
+        self._exclusions = [exclusion for exclusion in schedule.exclusions if slot.slot in exclusion.slots]
         self._ring_depth_ticks = ring_depth_ticks
         self._grid_ticks = grid_ticks
         self.ranges = compute_requested_ranges(schedule, slot, stream)
@@ -32,25 +36,37 @@ class LogRequest:
             self.ranges, list_timely_ranges(self._windows, self._ring_depth_ticks, self._grid_ticks)
         )
 
+    @cached_property
+    def boundaries(self) -> list[Tick]:
+        """The sorted ticks at which a window or an exclusion starts or ends."""
+        periods: list[Window | Exclusion] = [*self._windows, *self._exclusions]
+        return sorted({tick for period in periods for tick in (period.start_tick, period.stop_tick)})
+
     def list_admitted_ranges(self, min_priority: Priority) -> list[TickRange]:
         if min_priority is Priority.RUN:
             return self.ranges
         return self._dump_ranges if min_priority is Priority.DUMP else []
 
-    def list_unsavable_ranges(
-        self, state: CaptureState, min_priority: Priority, outage_range: TickRange | None
-    ) -> list[Gap]:
-        """Return what a writer in `state` cannot save, with the reason. The loss of any other tick is an overrun.
+    def list_unsavable_ranges(self, outages: Iterable[Gap], min_priority: Priority, refusal_tick: Tick) -> list[Gap]:
+        """Return the ticks whose loss has an explanation, with the reason. The loss of any other tick is an overrun.
 
-        `outage_range` has the ticks that leave the ring during an outage of the front-end.
+        `outages` are those of `SlotProgress`. Full disks have refused the ticks below `min_priority` that precede
+        `refusal_tick`.
         """
-        gaps = [Gap(*outage_range, GapReason.FRONTEND_DOWN)] if outage_range else []
-        if state is CaptureState.NO_CAPACITY:
-            gaps.append(Gap(MIN_TICK, MAX_TICK, GapReason.NO_CAPACITY))
-        elif state is CaptureState.STORAGE_FULL:
-            refused = subtract_ranges(self.ranges, self.list_admitted_ranges(max(min_priority, Priority.DUMP)))
-            gaps += [Gap(*tick_range, GapReason.STORAGE_FULL) for tick_range in refused]
-        return select_gaps(gaps)
+        gaps = []
+        for outage in outages:
+            gaps.append(outage)
+            if outage.reason is GapReason.NO_CAPACITY:
+                # A look-back is older than the shortage, but had not waited for a writer before its alert.
+                earlier = [window for window in self._windows if window.accepted_tick < outage.start_tick]
+                waiting = [(window.start_tick, window.stop_tick) for window in earlier]
+                lookbacks = subtract_ranges(clip_ranges(self.ranges, MIN_TICK, outage.end_tick), waiting)
+                gaps += [Gap(*tick_range, outage.reason) for tick_range in lookbacks]
+        refused = subtract_ranges(
+            clip_ranges(self.ranges, MIN_TICK, refusal_tick), self.list_admitted_ranges(min_priority)
+        )
+        gaps += [Gap(*tick_range, GapReason.STORAGE_FULL) for tick_range in refused]
+        return select_gaps(sorted(gaps, key=lambda gap: _UNSAVABLE_REASONS.index(gap.reason)))
 
     def get_priority(self, start_tick: Tick, end_tick: Tick) -> Priority:
         return Priority.DUMP if clip_ranges(self._dump_ranges, start_tick, end_tick) else Priority.RUN

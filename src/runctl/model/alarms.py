@@ -12,6 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from runctl.model.health import Condition, Health, compute_health
+from runctl.model.webhooks import Severity
 
 # An unacknowledged alarm leaves the list this long after it cleared. It stays in the history.
 CLEARED_RETENTION_S = 86400.0
@@ -33,6 +34,7 @@ CONSEQUENCE_KEYS = (
 )
 # A failure in a rack can cause these too, but they keep their own alarms.
 SEPARATE_CONSEQUENCE_KEYS = (NO_CAPACITY_KEY, "slots_unowned", "storage_insufficient", "storage_unreadable")
+_SEVERITIES = {Health.HEALTHY: Severity.NOTICE, Health.AT_RISK: Severity.WARNING, Health.DEGRADED: Severity.CRITICAL}
 
 
 class AlarmState(StrEnum):
@@ -54,9 +56,15 @@ class Alarm(Struct, frozen=True, kw_only=True, omit_defaults=True):
     shelve_reason: str = ""
     # What the operator saw when shelving it. The shelving covers nothing beyond that.
     shelved_condition: Condition | None = None
-    # Counts raisings, escalations and clearings. The webhook has been sent the state at `notified_change_count`.
+    # Counts raisings, escalations and clearings. Every webhook has the state at `notified_change_count`.
     change_count: int = 1
     notified_change_count: int = 0
+    # The highest severity since it was raised, if that is higher than the condition's.
+    peak_severity: Severity | None = None
+
+    def get_peak_severity(self) -> Severity:
+        """A webhook that got the raising must get the clearing, even if the alarm has become less severe."""
+        return self.peak_severity or get_severity(self.condition)
 
     def get_announced_time(self) -> float:
         """Return when it last became new to the crew."""
@@ -95,8 +103,14 @@ def advance_alarm(alarm: Alarm | None, condition: Condition | None, now: float, 
         alarm = end_shelving(alarm, now)
     if condition:
         if alarm.cleared_time is not None:
-            alarm = replace(alarm, raised_time=now, cleared_time=None)
-        elif not condition.exceeds_condition(alarm.condition):
+            return _renew_alarm(
+                replace(alarm, condition=condition, raised_time=now, cleared_time=None, peak_severity=None), now
+            )
+        peak_severity = alarm.get_peak_severity()
+        alarm = replace(
+            alarm, peak_severity=peak_severity if peak_severity.level > get_severity(condition).level else None
+        )
+        if not condition.exceeds_condition(alarm.condition):
             return replace(alarm, condition=condition)
         return _renew_alarm(replace(alarm, condition=condition), now)
     if alarm.condition.is_latched and alarm.cleared_time is None and not alarm.acknowledged_by:
@@ -123,8 +137,8 @@ def _renew_alarm(alarm: Alarm, now: float) -> Alarm:
     return replace(alarm, acknowledged_by=None, renewed_time=now, change_count=alarm.change_count + 1)
 
 
-def get_severity(condition: Condition) -> str:
-    return {Health.HEALTHY: "notice", Health.AT_RISK: "warning", Health.DEGRADED: "critical"}[condition.health]
+def get_severity(condition: Condition) -> Severity:
+    return _SEVERITIES[condition.health]
 
 
 def sort_conditions(conditions: Collection[Condition], alarms: Iterable[Alarm], now: float) -> list[Condition]:

@@ -1,5 +1,6 @@
 """The records of the file catalogue."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from enum import StrEnum
@@ -9,12 +10,14 @@ from msgspec.structs import replace
 
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.gaps import Gap, GapReason, LogGap
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import FRONTEND_STREAMS, SlotId, Stream
 from runctl.model.slot_ranges import SlotRanges, compress_slots, expand_slots
-from runctl.model.ticks import MIN_TICK, Tick, TickRange
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange
 
 # The suffix of a file that is not complete yet.
 WRITING_SUFFIX = ".writing"
+# The end of a rewritten file's name: the number of rewrites that led to it, a term and a sequence number.
+_REWRITE_SUFFIX = re.compile(r"_r([0-9]{3})-.*")
 
 
 class FileRange(Struct, frozen=True, array_like=True, gc=False):
@@ -29,7 +32,7 @@ class FileState(StrEnum):
     STORED = "stored"
     # An operator gave the file up. Its ticks stay archived, so they may be trimmed.
     RELEASED = "released"
-    # Every copy was lost before the logs were trimmed. Its ticks are archived again under another name.
+    # Its ticks are archived under another name, or will be because every copy was lost before the logs were trimmed.
     WITHDRAWN = "withdrawn"
 
 
@@ -42,13 +45,15 @@ class OffsiteCopy(Struct, frozen=True, gc=False):
     time: float
 
 
-class ArchiveLoss(Struct, frozen=True):
+class ArchiveLoss(Struct, frozen=True, omit_defaults=True):
     """The ticks of a file that are trimmed underground and have no intact copy at the surface."""
 
     stream: Stream
     ranges: tuple[FileRange, ...] = field(name="extents")
-    # `pending` or `storage_lost`, except in `ArchiveFile.losses`.
+    # `pending`, `storage_lost`, or `cause_unknown` if no file is known, except in `ArchiveFile.losses`.
     reason: GapReason
+    # Only in `ArchiveFile.losses`: `Gap.lost_ticks` of each log.
+    lost_ticks: int = 0
 
 
 class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
@@ -79,6 +84,11 @@ class ArchiveFile(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     def end_tick(self) -> Tick:
         return max(file_range.end_tick for file_range in self.ranges)
 
+    @property
+    def data_ranges(self) -> tuple[FileRange, ...]:
+        """Omit the `not_requested` records before its data. Files of an earlier installation can disprove those."""
+        return clip_file_ranges(self.ranges, self.start_tick, MAX_TICK) if self.start_tick < self.stop_tick else ()
+
     def find_range(self, slot: SlotId) -> FileRange | None:
         return find_file_range(self.ranges, slot)
 
@@ -104,14 +114,26 @@ class ArchiveRebuild(Struct, frozen=True):
 
 def build_archive_rebuild(trimmed_ticks: Mapping[LogId, Tick]) -> ArchiveRebuild:
     ranges = [LogRange(*log, MIN_TICK, tick) for log, tick in trimmed_ticks.items()]
+    streams = dict.fromkeys([*FRONTEND_STREAMS, *(part.stream for part in ranges)])
     return ArchiveRebuild(
-        {stream: build_file_ranges(part for part in ranges if part.stream is stream) for stream in Stream}
+        {stream: build_file_ranges(part for part in ranges if part.stream is stream) for stream in streams}
     )
 
 
 def rename_by_content(file: ArchiveFile) -> ArchiveFile:
     """Return `file` with a name that differs from that of any other content. Every holder derives the same one."""
     return replace(file, name=f"{file.name.removesuffix('.hdf5')}_{file.sha256[:8]}.hdf5")
+
+
+def build_rewritten_name(name: str, term: int, sequence_number: int) -> str:
+    """Return a name that follows `name` in the creation order, even if `name` has a term of an earlier installation."""
+    suffix = _REWRITE_SUFFIX.search(name)
+    stem, rewrite_count = (name[: suffix.start()], int(suffix[1])) if suffix else (name.removesuffix(".hdf5"), 0)
+    return f"{stem}_r{rewrite_count + 1:03d}-{term:04d}-{sequence_number:06d}.hdf5"
+
+
+def is_rewritten_name(name: str) -> bool:
+    return _REWRITE_SUFFIX.search(name) is not None
 
 
 def get_creation_order(name: str) -> tuple[str, str]:
@@ -129,17 +151,25 @@ def has_common_ticks(file: ArchiveFile, other: ArchiveFile) -> bool:
     )
 
 
+def has_conflict(file: ArchiveFile, other: ArchiveFile) -> bool:
+    """Return whether both files account for some tick."""
+    return has_common_ticks(replace(file, ranges=file.data_ranges), replace(other, ranges=other.data_ranges))
+
+
 def compress_losses(losses: Iterable[LogGap]) -> tuple[ArchiveLoss, ...]:
-    groups: defaultdict[tuple[Stream, GapReason], list[LogRange]] = defaultdict(list)
+    groups: defaultdict[tuple[Stream, GapReason, int], list[LogRange]] = defaultdict(list)
     for slot, stream, gap in losses:
-        groups[stream, gap.reason].append(LogRange(slot, stream, gap.start_tick, gap.end_tick))
-    return tuple(ArchiveLoss(stream, build_file_ranges(ranges), reason) for (stream, reason), ranges in groups.items())
+        groups[stream, gap.reason, gap.lost_ticks].append(LogRange(slot, stream, gap.start_tick, gap.end_tick))
+    return tuple(
+        ArchiveLoss(stream, build_file_ranges(ranges), reason, lost_ticks)
+        for (stream, reason, lost_ticks), ranges in groups.items()
+    )
 
 
 def expand_losses(losses: Iterable[ArchiveLoss]) -> Iterator[LogGap]:
     for loss in losses:
         for slot, stream, start_tick, end_tick in iterate_log_ranges(loss.stream, loss.ranges):
-            yield LogGap(slot, stream, Gap(start_tick, end_tick, loss.reason))
+            yield LogGap(slot, stream, Gap(start_tick, end_tick, loss.reason, loss.lost_ticks))
 
 
 def find_file_range(ranges: Iterable[FileRange], slot: SlotId) -> FileRange | None:

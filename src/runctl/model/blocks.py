@@ -2,14 +2,15 @@
 
 import struct
 from collections.abc import Iterable, Iterator, Sequence
+from enum import StrEnum
 from typing import NamedTuple
 
-from crc32c import crc32c
 from msgspec import Struct
 from msgspec.structs import replace
 
+from runctl.model.checksums import compute_crc32c
 from runctl.model.chunks import Blob
-from runctl.model.gaps import Gap, GapReason, clip_gaps, subtract_gaps
+from runctl.model.gaps import Gap, GapReason, clip_gaps, select_gaps
 from runctl.model.identifiers import Epoch, SlotId, Stream
 from runctl.model.ticks import Tick, find_overlap
 
@@ -46,6 +47,16 @@ class Block(Struct, frozen=True, array_like=True, gc=False):
         return BLOCK_HEADER.size + len(self.table) + len(self.payload)
 
 
+class BlockForm(StrEnum):
+    """What a read returns of a sparse stream, whose fragments are nearly all empty."""
+
+    FULL = "full"
+    # Only the non-empty fragments, so a table no longer tiles its block.
+    ENTRIES = "entries"
+    # Like ENTRIES, with each cut of the `triggered` stream truncated to its header.
+    CUT_HEADERS = "cut_headers"
+
+
 class SavedFragment(NamedTuple):
     start_tick: Tick
     end_tick: Tick
@@ -62,25 +73,28 @@ def mark_requested(block: Block) -> Block:
     return replace(block, gap_reason=GapReason.ALERT_LATE) if block.gap_reason is GapReason.NOT_REQUESTED else block
 
 
-def mark_overruns(block: Block, losses: Sequence[Gap]) -> list[Block]:
-    """Split a `not_requested` or `alert_late` block where a timely request reached the owner too late.
+def mark_archived(block: Block) -> Block:
+    """Return `block` as an immutable archive file stores it: a delayed alert can still disprove `alert_late`."""
+    return replace(block, gap_reason=GapReason.CAUSE_UNKNOWN) if block.gap_reason is GapReason.ALERT_LATE else block
 
-    `losses` must be sorted and disjoint.
-    """
-    if block.gap_reason is None or not block.gap_reason.may_be_overrun:
+
+def apply_indexed_reasons(block: Block, losses: Sequence[Gap]) -> list[Block]:
+    """Split a gap block with a provisional reason where the index's sorted, disjoint `losses` have another."""
+    if block.gap_reason is None or not block.gap_reason.is_provisional:
         return [block]
-    losses = losses[find_overlap(losses, block.start_tick, block.end_tick)]
-    overruns = clip_gaps(
-        [gap for gap in losses if gap.reason is GapReason.RING_OVERRUN], block.start_tick, block.end_tick
+    whole = Gap(block.start_tick, block.end_tick, block.gap_reason)
+    indexed = clip_gaps(
+        losses[find_overlap(losses, whole.start_tick, whole.end_tick)], whole.start_tick, whole.end_tick
     )
-    skipped = subtract_gaps([Gap(block.start_tick, block.end_tick, block.gap_reason)], overruns)
-    return [build_gap_block(block.slot, block.stream, gap) for gap in sorted([*overruns, *skipped])]
+    # The loss of a copy does not explain ticks that it never held.
+    indexed = [loss for loss in indexed if loss.reason is not GapReason.STORAGE_LOST]
+    return [build_gap_block(block.slot, block.stream, gap) for gap in select_gaps([*indexed, whole])]
 
 
 def compute_blocks_checksum(blocks: Iterable[Block]) -> int:
     checksum = 0
     for block in blocks:
-        checksum = crc32c(block.payload.view, crc32c(block.table.view, checksum))
+        checksum = compute_crc32c(block.payload.view, compute_crc32c(block.table.view, checksum))
     return checksum
 
 
@@ -92,7 +106,7 @@ def iterate_corrupt_fragments(block: Block) -> Iterator[Tick]:
     """Yield the start_tick of each fragment whose payload does not match its CRC-32C."""
     payload = block.payload.view
     for start_tick, _, _, offset, size, checksum in FRAGMENT_ROW.iter_unpack(block.table.view):
-        if crc32c(payload[offset : offset + size]) != checksum:
+        if compute_crc32c(payload[offset : offset + size]) != checksum:
             yield Tick(start_tick)
 
 
@@ -116,6 +130,12 @@ def raise_epochs(block: Block, min_epochs: dict[SlotId, int]) -> Block:
     rows = FRAGMENT_ROW.iter_unpack(block.table.view)
     table = b"".join(FRAGMENT_ROW.pack(*row[:2], max(row[2], min_epoch), *row[3:]) for row in rows)
     return replace(block, table=Blob(table))
+
+
+def clear_epochs(block: Block) -> Block:
+    """Return `block` with epoch 0, for a follower whose last epoch is unknown. Any other might be below that one."""
+    rows = FRAGMENT_ROW.iter_unpack(block.table.view)
+    return replace(block, table=Blob(b"".join(FRAGMENT_ROW.pack(*row[:2], 0, *row[3:]) for row in rows)))
 
 
 def iterate_records(block: Block) -> Iterator[SavedFragment | Gap]:

@@ -14,15 +14,12 @@ from dataclasses import dataclass, field
 from functools import partial, reduce
 from itertools import chain, repeat
 from operator import attrgetter
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec import Struct
 
 from runctl.model.identifiers import Address, SlotId
 from runctl.model.slot_ranges import SlotRanges, compress_slots, expand_slots
-
-if TYPE_CHECKING:
-    from runctl.model.spec import ClusterSpec, ServerSpec
 
 MAX_CELL_SLOT_COUNT = 750
 # Readout processes and storage nodes.
@@ -36,13 +33,51 @@ class CellSpec(Struct, frozen=True):
     servers: tuple[str, ...]
 
 
+class Slot(Protocol):
+    """What the division reads of a `SlotSpec`."""
+
+    @property
+    def slot(self) -> SlotId: ...
+    @property
+    def frontend(self) -> Address: ...
+
+
+class Server(Protocol):
+    """What the division reads of a `ServerSpec`."""
+
+    @property
+    def name(self) -> str: ...
+    @property
+    def rack(self) -> str: ...
+    @property
+    def row(self) -> str | None: ...
+    @property
+    def slot_capacity(self) -> int: ...
+    @property
+    def readout_process_count(self) -> int: ...
+    @property
+    def storage_node_count(self) -> int: ...
+
+
+class Cluster(Protocol):
+    """What the division reads of a `ClusterSpec`, which derives its cells with this module."""
+
+    @property
+    def replica_count(self) -> int: ...
+    @property
+    def servers(self) -> Sequence[Server]: ...
+    @property
+    def slots(self) -> Sequence[Slot]: ...
+    def is_cabled(self, slot: SlotId, server_name: str, /) -> bool: ...
+
+
 @dataclass
 class _Group:
     """A cell that is being built, or the hardware that will be divided into several."""
 
     # The slots of each front-end.
     frontends: list[list[SlotId]] = field(default_factory=list)
-    servers: list["ServerSpec"] = field(default_factory=list)
+    servers: list[Server] = field(default_factory=list)
 
     @property
     def slot_count(self) -> int:
@@ -65,7 +100,7 @@ class _Group:
         )
         return max(1, math.ceil(self.slot_count / MAX_CELL_SLOT_COUNT), math.ceil(daemon_count / MAX_CELL_DAEMON_COUNT))
 
-    def is_self_sufficient(self, spec: "ClusterSpec") -> bool:
+    def is_self_sufficient(self, spec: Cluster) -> bool:
         """Return whether its own servers could save all its slots after the loss of any one rack."""
         capacities: Counter[str] = Counter()
         for server in self.servers:
@@ -81,13 +116,15 @@ class _Group:
         )
 
 
-def assign_cells(spec: "ClusterSpec", previous_cells: Sequence[CellSpec] = ()) -> tuple[CellSpec, ...]:
+def assign_cells(spec: Cluster, previous_cells: Sequence[CellSpec] = ()) -> tuple[CellSpec, ...]:
     """Return `previous_cells` with the slots and servers of `spec` that they lack, in new cells where needed."""
     assigned_slots = {slot for cell in previous_cells for slot in expand_slots(cell.slot_ranges)}
     assigned_servers = {name for cell in previous_cells for name in cell.servers}
     groups = [_select_hardware(spec, set(expand_slots(cell.slot_ranges)), set(cell.servers)) for cell in previous_cells]
     added = _select_hardware(
-        spec, spec.slots_by_id.keys() - assigned_slots, spec.servers_by_name.keys() - assigned_servers
+        spec,
+        {slot.slot for slot in spec.slots} - assigned_slots,
+        {server.name for server in spec.servers} - assigned_servers,
     )
     is_outgrown = reduce(_Group.join_group, groups, added).count_required_cells() > len(groups)
     if not groups or (is_outgrown and len(groups) < MAX_CELL_COUNT and added.is_self_sufficient(spec)):
@@ -103,7 +140,7 @@ def assign_cells(spec: "ClusterSpec", previous_cells: Sequence[CellSpec] = ()) -
     )
 
 
-def _select_hardware(spec: "ClusterSpec", slots: Set[SlotId], server_names: Set[str]) -> _Group:
+def _select_hardware(spec: Cluster, slots: Set[SlotId], server_names: Set[str]) -> _Group:
     frontends: defaultdict[Address, list[SlotId]] = defaultdict(list)
     for slot in spec.slots:
         if slot.slot in slots:
@@ -114,12 +151,12 @@ def _select_hardware(spec: "ClusterSpec", slots: Set[SlotId], server_names: Set[
     )
 
 
-def _list_readers(spec: "ClusterSpec", slots: list[SlotId], servers: Iterable["ServerSpec"]) -> list["ServerSpec"]:
+def _list_readers(spec: Cluster, slots: list[SlotId], servers: Iterable[Server]) -> list[Server]:
     """Return those of `servers` that can read the front-end of `slots`."""
     return [server for server in servers if server.slot_capacity and spec.is_cabled(slots[0], server.name)]
 
 
-def _divide_hardware(spec: "ClusterSpec", hardware: _Group, max_count: int) -> list[_Group]:
+def _divide_hardware(spec: Cluster, hardware: _Group, max_count: int) -> list[_Group]:
     if hardware.count_required_cells() == 1:
         return [hardware]
     fabrics = _list_fabrics(spec, hardware)
@@ -133,12 +170,12 @@ def _divide_hardware(spec: "ClusterSpec", hardware: _Group, max_count: int) -> l
     return cells
 
 
-def _should_join(spec: "ClusterSpec", first: _Group, second: _Group) -> bool:
+def _should_join(spec: Cluster, first: _Group, second: _Group) -> bool:
     fits_one_cell = first.join_group(second).count_required_cells() == 1
     return fits_one_cell or not (first.is_self_sufficient(spec) and second.is_self_sufficient(spec))
 
 
-def _list_fabrics(spec: "ClusterSpec", hardware: _Group) -> list[_Group]:
+def _list_fabrics(spec: Cluster, hardware: _Group) -> list[_Group]:
     """Return the sets of front-ends and readout servers between which no cable runs."""
     fabrics: dict[frozenset[str], list[list[SlotId]]] = {}
     for slots in hardware.frontends:
@@ -152,7 +189,7 @@ def _list_fabrics(spec: "ClusterSpec", hardware: _Group) -> list[_Group]:
     ] or [_Group()]
 
 
-def _split_fabric(spec: "ClusterSpec", fabric: _Group, max_count: int) -> list[_Group]:
+def _split_fabric(spec: Cluster, fabric: _Group, max_count: int) -> list[_Group]:
     """Return as many parts as the limits require, or fewer if a part could not survive the loss of a rack."""
     for count in range(min(fabric.count_required_cells(), len(fabric.frontends), max_count), 1, -1):
         parts, offset = [_Group() for _ in range(count)], 0
@@ -166,7 +203,7 @@ def _split_fabric(spec: "ClusterSpec", fabric: _Group, max_count: int) -> list[_
     return [fabric]
 
 
-def _deal_hardware(spec: "ClusterSpec", hardware: _Group, groups: list[_Group]) -> None:
+def _deal_hardware(spec: Cluster, hardware: _Group, groups: list[_Group]) -> None:
     def rank_group(slots: list[SlotId], group: _Group) -> tuple[bool, int]:
         return bool(_list_readers(spec, slots, group.servers)), group.slot_capacity - group.slot_count
 
@@ -185,7 +222,7 @@ def _deal_hardware(spec: "ClusterSpec", hardware: _Group, groups: list[_Group]) 
     _deal_servers(spec, remaining_servers, groups)
 
 
-def _deal_servers(spec: "ClusterSpec", servers: Iterable["ServerSpec"], groups: list[_Group]) -> None:
+def _deal_servers(spec: Cluster, servers: Iterable[Server], groups: list[_Group]) -> None:
     """Give each server to the cabled group that has the least of what it offers per slot."""
     disk_counts, capacities = [group.disk_count for group in groups], [group.slot_capacity for group in groups]
     slot_counts = [max(1, group.slot_count) for group in groups]

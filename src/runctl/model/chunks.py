@@ -6,11 +6,12 @@ checksum, and every later hop verifies it, so the hot path never visits single f
 
 import struct
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
-from crc32c import crc32c
 from msgspec import Struct
 
+from runctl.model.checksums import compute_crc32c
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Epoch
 from runctl.model.ticks import Tick
@@ -18,6 +19,8 @@ from runctl.model.ticks import Tick
 # A fragment's end_tick, payload size and payload CRC-32C. It starts where the previous fragment ends.
 INDEX_ENTRY = struct.Struct("<QII")
 NO_EPOCH = Epoch(0)
+# A stored gap is a data chunk whose one entry has the size 0 and this checksum. An empty fragment's checksum is 0.
+STORED_GAP_MARK = int.from_bytes(b"GAP!", "little")
 
 
 class Blob:
@@ -31,7 +34,11 @@ class Blob:
         self.checksum: int | None = None
 
     def compute_checksum(self) -> int:
-        return crc32c(self.view) if self.checksum is None else self.checksum
+        return compute_crc32c(self.view) if self.checksum is None else self.checksum
+
+    def list_buffers(self) -> list[memoryview]:
+        """Return the buffers to send, whose concatenation is `view`."""
+        return [self.view]
 
     def __len__(self) -> int:
         return len(self.view)
@@ -69,7 +76,24 @@ def build_data_chunk(fragments: Sequence[Fragment], epoch: Epoch = NO_EPOCH) -> 
     """Pack one or more consecutive `fragments`."""
     index = [INDEX_ENTRY.pack(end_tick, len(payload), checksum) for _, end_tick, checksum, payload in fragments]
     data = b"".join([*index, *(fragment.payload for fragment in fragments)])
-    return Chunk(fragments[0].start_tick, fragments[-1].end_tick, epoch, None, len(fragments), crc32c(data), Blob(data))
+    return Chunk(
+        fragments[0].start_tick, fragments[-1].end_tick, epoch, None, len(fragments), compute_crc32c(data), Blob(data)
+    )
+
+
+def build_stored_gaps(start_tick: Tick, end_tick: Tick, grid_ticks: int) -> list[Chunk]:
+    """Return chunks that record a gap, and are saved and copied like fragments. So none crosses the grid."""
+    ticks = [start_tick, *map(Tick, range(start_tick - start_tick % grid_ticks + grid_ticks, end_tick, grid_ticks))]
+    return [build_data_chunk([Fragment(*bounds, STORED_GAP_MARK, b"")]) for bounds in pairwise([*ticks, end_tick])]
+
+
+def is_stored_gap_row(size: int, end_tick: Tick, checksum: int) -> bool:
+    """The arguments are of a chunk. Its data is not needed."""
+    return size == INDEX_ENTRY.size and checksum == compute_crc32c(INDEX_ENTRY.pack(end_tick, 0, STORED_GAP_MARK))
+
+
+def is_stored_gap(chunk: Chunk) -> bool:
+    return chunk.fragment_count == 1 and is_stored_gap_row(len(chunk.data), chunk.end_tick, chunk.checksum)
 
 
 def is_chunk_intact(chunk: Chunk) -> bool:

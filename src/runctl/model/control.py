@@ -16,6 +16,8 @@ MIN_RUN_DURATION_S = 1.0
 MAX_RUN_DURATION_S = 366 * 86400.0
 # As JSON. A run's parameters are part of the control record.
 MAX_PARAMETER_BYTES = 8192
+# In a run of another installation, whose generation number this one has used for a different file.
+UNKNOWN_GENERATION = 0
 
 
 class PartitionState(StrEnum):
@@ -102,6 +104,10 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     slot_groups: tuple[SlotGroup, ...]
     exclusions: tuple[Exclusion, ...] = ()
     pretrigger_ticks: int
+    # The trigger streams are requested until this long after a stop or pause. It is 0 if the run takes no triggers.
+    trigger_tail_ticks: int = 0
+    # The number that its saved trigger decisions carry, if a restore has given it another.
+    original_number: RunNumber | None = None
     config_generation: int
     software_version: str
     end_reason: str = ""
@@ -111,10 +117,15 @@ class RunRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     process_absences: tuple[ProcessAbsence, ...] = ()
     # The generations that were applied during the run, after `config_generation`.
     config_changes: tuple[ConfigChange, ...] = ()
-    # It has stopped, and each requested tick was reported as saved or is in the loss index.
+    # It has stopped, and each requested tick before `stop_tick` was reported as saved or is in the loss index.
     is_saved: bool = False
     # No tick is pending, and the record is final.
     is_settled: bool = False
+
+    @property
+    def capture_end_tick(self) -> Tick:
+        """No stream is requested from this tick on."""
+        return Tick(min(MAX_TICK, self.stop_tick + self.trigger_tail_ticks))
 
 
 class Alert(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -175,6 +186,10 @@ class DumpRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The window has ended and can no longer be extended. Ticks may still be pending.
     is_closed: bool = False
     is_settled: bool = False
+
+    @property
+    def capture_end_tick(self) -> Tick:
+        return self.stop_tick
 
 
 CaptureRecord = RunRecord | DumpRecord
@@ -243,6 +258,8 @@ class ControlRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     rewound_tick: Tick = MIN_TICK
     # The highest `accepted_tick` of any recorded alert.
     last_alert_tick: Tick = MIN_TICK
+    # When a command last changed what the daemons remember. Some, such as `unmute`, are no transitions.
+    last_command_tick: Tick = MIN_TICK
     partitions: dict[str, PartitionRecord] = {}
     # The unsettled runs and dumps.
     runs: dict[RunNumber, RunRecord] = {}

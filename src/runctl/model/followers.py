@@ -7,13 +7,13 @@ the checkpoint of the slot's assigned replica has it. Any of these positions is 
 import math
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
-from datetime import datetime
+from datetime import UTC, datetime
 
 from msgspec import Struct
 
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, floor_to_grid, to_ticks
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, TickRange, ceil_to_grid, clip_ranges, floor_to_grid, to_ticks
 
 # For each slot, the ticks that have not been processed, in order. The last range ends at MAX_TICK.
 UnreadRanges = dict[SlotId, list[TickRange]]
@@ -33,6 +33,17 @@ class FirstStart(Struct, frozen=True):
     # The position that every slot had then.
     tick: Tick
     wall_time: datetime
+    # A recovery of the store came first, so the process may have had checkpoints that are lost.
+    is_after_recovery: bool = False
+
+
+class Rewind(Struct, frozen=True):
+    """A step back of the clock has moved a live follower's position from `end_tick` to `start_tick`."""
+
+    start_tick: Tick
+    end_tick: Tick
+    # When the clock showed `start_tick`. A checkpoint has it in seconds since the Unix epoch.
+    start_time: float
 
 
 class SuspendedSlots(Struct, frozen=True):
@@ -66,6 +77,12 @@ class Checkpoint(Struct, frozen=True):
     first_start: FirstStart | None = None
     # The last position of each slot that the process stopped following while this replica had it.
     dropped_ticks: dict[SlotId, Tick] = {}
+    # For each slot of `unread` that an `apply` has taken out of the share, the tick up to which it is still read.
+    end_ticks: dict[SlotId, Tick] = {}
+    # The rewinds whose `end_tick` the position has not reached again.
+    rewinds: dict[SlotId, Rewind] = {}
+    # The process's checkpoints account for every departure of a slot up to this `order_tick`.
+    departure_tick: Tick = MIN_TICK
 
 
 class FollowerStatus(Struct, frozen=True):
@@ -79,6 +96,38 @@ class FollowerStatus(Struct, frozen=True):
 def derive_lag_limit_s(spec: ClusterSpec) -> float:
     """Return the lag beyond which a trigger's alert comes too late for the whole look-back."""
     return max(MIN_LAG_LIMIT_S, spec.ring_depth_s - spec.dump.pretrigger_s)
+
+
+def find_end_ticks(
+    spec: ClusterSpec,
+    slots: Iterable[SlotId],
+    selected_slots: Container[SlotId],
+    requested_slots: Container[SlotId] | None,
+    is_same_version: bool,
+) -> dict[SlotId, Tick]:
+    """Return the tick of the `apply`, for each of a checkpoint's `slots` that one has taken from the process.
+
+    The process follows `selected_slots` now. It asks for `requested_slots`, or with None for those of its partition.
+    Releases up to 0.3.1 recorded no departures, so a slot that they removed is read to the end of its log, and one
+    that they moved up to the latest `apply`. A slot that only a new version omits has no end tick.
+    """
+    end_ticks = {}
+    for slot in slots:
+        if slot in selected_slots or (requested_slots is not None and slot not in requested_slots):
+            continue
+        if slot in spec.departure_ticks:
+            end_ticks[slot] = spec.departure_ticks[slot]
+        elif slot not in spec.slots_by_id:
+            end_ticks[slot] = MAX_TICK
+        elif is_same_version and spec.applied_time:
+            applied_tick = spec.convert_time_to_tick(datetime.fromtimestamp(spec.applied_time, UTC))
+            end_ticks[slot] = ceil_to_grid(applied_tick, spec.grid_ticks)
+    return end_ticks
+
+
+def clip_unread(unread: UnreadRanges, end_ticks: Mapping[SlotId, Tick]) -> UnreadRanges:
+    """Return the ticks that remain to be read. A slot of `end_ticks` may have none."""
+    return unread | {slot: clip_ranges(unread[slot], MIN_TICK, end_ticks[slot]) for slot in end_ticks.keys() & unread}
 
 
 def find_live_position(checkpoint: Checkpoint, ignored_slots: Container[SlotId] = ()) -> Tick:
@@ -102,17 +151,50 @@ def has_future_position(checkpoint: Checkpoint, present_tick: Tick, ignored_slot
 def correct_first_positions(
     unread: UnreadRanges, first_start: FirstStart, spec: ClusterSpec, present_tick: Tick, wall_time: datetime
 ) -> UnreadRanges:
-    """Return `unread` as if the clock had been right at `first_start`, if that lies in the future of `present_tick`.
+    """Return `unread` as if the clock had been right at `first_start`, if the elapsed time shows that it was ahead.
 
     Only a slot that is still at its first position moves back. It has delivered no record, so none can repeat. A slot
-    that has advanced has saved data in the future, and its log takes no earlier tick.
+    that has advanced has saved data in the future, and its log takes no earlier tick. No position moves forward, so a
+    wrong wall clock skips nothing.
     """
-    if first_start.tick <= present_tick + MAX_POSITION_LEAD_TICKS:
-        return unread
     elapsed_s = max(0.0, (wall_time - first_start.wall_time).total_seconds())
-    start_tick = floor_to_grid(present_tick - to_ticks(elapsed_s + spec.ring_depth_s), spec.grid_ticks)
+    start_tick = floor_to_grid(max(MIN_TICK, present_tick - to_ticks(elapsed_s + spec.ring_depth_s)), spec.grid_ticks)
+    if first_start.tick <= start_tick + MAX_POSITION_LEAD_TICKS:
+        return unread
     first_position = [(first_start.tick, MAX_TICK)]
     return {slot: [(start_tick, MAX_TICK)] if ranges == first_position else ranges for slot, ranges in unread.items()}
+
+
+def choose_unconfirmed_tick(first_start: FirstStart, clock_tick: Tick | None, wall_tick: Tick) -> Tick | None:
+    """Return the present tick that corrects a live follower's first positions while `clock_tick` is unconfirmed.
+
+    Once both clocks have passed the first start, the follower can advance, and no later correction is possible. So the
+    earlier clock counts. If that one is late by a constant, the follower reads extra ticks for less than its downtime.
+    Before that, the later clock counts, because a late wall clock alone could move the positions back without a bound.
+    """
+    earliest_tick = min(clock_tick or MAX_TICK, wall_tick)
+    if earliest_tick >= first_start.tick:
+        return earliest_tick
+    return clock_tick and max(clock_tick, wall_tick)
+
+
+def list_disputed_slots(
+    checkpoint: Checkpoint, spec: ClusterSpec, earliest_tick: Tick, wall_time: datetime
+) -> set[SlotId]:
+    """Return the slots that `correct_first_positions` would move back if `earliest_tick` were the present tick."""
+    if checkpoint.first_start is None:
+        return set()
+    corrected = correct_first_positions(checkpoint.unread, checkpoint.first_start, spec, earliest_tick, wall_time)
+    return {slot for slot, ranges in checkpoint.unread.items() if corrected[slot] != ranges}
+
+
+def list_unknown_slots(checkpoint: Checkpoint) -> list[SlotId]:
+    """Return the slots whose earlier position a recovery may have lost, while the state reflects none of their gaps."""
+    first_start = checkpoint.first_start
+    if not (first_start and first_start.is_after_recovery and checkpoint.state == EMPTY_STATE):
+        return []
+    slots = sorted(checkpoint.unread.keys() - checkpoint.held_slots)
+    return [slot for slot in slots if any(start <= first_start.tick for start, _ in checkpoint.unread[slot][-1:])]
 
 
 def collect_good_positions(checkpoint: Checkpoint | None, good_digest: str) -> UnreadRanges:

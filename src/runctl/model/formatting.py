@@ -23,10 +23,6 @@ def format_count(count: int, singular: str, plural: str | None = None) -> str:
     return f"{count:,} {singular if count == 1 else plural or singular + 's'}"
 
 
-def format_percent(fraction: float) -> str:
-    return f"{format_number(100 * fraction)}%"
-
-
 def format_bytes(byte_count: float) -> str:
     value, unit_index = float(round(byte_count)), 0
     while round(abs(value)) >= 1000 and unit_index < len(_BYTE_UNITS) - 1:

@@ -1,4 +1,8 @@
-"""Gap records: tick ranges of a log that hold no data, each with its reason."""
+"""Gap records: tick ranges of a log that hold no data, each with its reason.
+
+A reason that names a cause needs evidence for that tick. `ring_overrun` says that the tick was readable as far as
+anyone saw, and left the ring unsaved. If even that is in doubt, the reason is `cause_unknown`.
+"""
 
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
@@ -24,9 +28,13 @@ class GapReason(StrEnum):
     RING_OVERRUN = "ring_overrun"
     NO_CAPACITY = "no_capacity"
     FRONTEND_DOWN = "frontend_down"
+    # Short gaps of the front-end that are too frequent for a record each. See `gap_totals`.
+    PACKET_LOSS = "packet_loss"
     ALERT_LATE = "alert_late"
     STORAGE_FULL = "storage_full"
     STORAGE_LOST = "storage_lost"
+    # A loss for which several reasons are possible, and none has evidence.
+    CAUSE_UNKNOWN = "cause_unknown"
 
     @property
     def is_loss(self) -> bool:
@@ -34,22 +42,38 @@ class GapReason(StrEnum):
         return self not in intended and self not in (GapReason.PENDING, GapReason.UNKNOWN)
 
     @property
-    def may_be_overrun(self) -> bool:
-        """An owner also records these reasons for ticks that a window unknown to it has requested in time."""
-        return self in (GapReason.NOT_REQUESTED, GapReason.ALERT_LATE)
+    def is_provisional(self) -> bool:
+        """Whether the loss index can have a better reason than a record with this one.
+
+        An owner also records `not_requested` and `alert_late` for ticks that a window unknown to it has requested in
+        time, and archive files have `cause_unknown` in place of `alert_late`.
+        """
+        return self in (GapReason.NOT_REQUESTED, GapReason.ALERT_LATE, GapReason.CAUSE_UNKNOWN)
 
 
 class Gap(Struct, frozen=True, array_like=True, order=True, gc=False):
     start_tick: Tick
     end_tick: Tick
     reason: GapReason
+    # Unless it is 0, this is a total: only so many ticks of the range are lost, and the others have data.
+    lost_ticks: int = 0
+
+    @property
+    def tick_count(self) -> int:
+        return self.lost_ticks or self.end_tick - self.start_tick
+
+
+def _clip_total(total: Gap, start_tick: Tick, end_tick: Tick) -> Gap:
+    """The ticks must be inside `total`. The count of a part is an estimate, in proportion to its length."""
+    lost_ticks = total.lost_ticks * (end_tick - start_tick) // (total.end_tick - total.start_tick)
+    return Gap(start_tick, end_tick, total.reason, max(1, lost_ticks))
 
 
 def merge_gaps(gaps: Iterable[Gap]) -> list[Gap]:
-    """Sort `gaps`, and join consecutive ones that touch or overlap and have the same reason."""
+    """Sort `gaps`, and join consecutive ones that touch or overlap and have the same reason, except totals."""
     merged: list[Gap] = []
     for gap in sorted(gaps):
-        if merged and merged[-1].reason is gap.reason and gap.start_tick <= merged[-1].end_tick:
+        if merged and merged[-1].reason is gap.reason and gap.start_tick <= merged[-1].end_tick and not gap.lost_ticks:
             merged[-1] = Gap(merged[-1].start_tick, max(gap.end_tick, merged[-1].end_tick), gap.reason)
         else:
             merged.append(gap)
@@ -58,8 +82,11 @@ def merge_gaps(gaps: Iterable[Gap]) -> list[Gap]:
 
 def clip_gaps(gaps: Iterable[Gap], start_tick: Tick, end_tick: Tick) -> list[Gap]:
     """Return the non-empty parts of `gaps` inside [start_tick, end_tick)."""
-    clipped = (Gap(max(gap.start_tick, start_tick), min(gap.end_tick, end_tick), gap.reason) for gap in gaps)
-    return [gap for gap in clipped if gap.start_tick < gap.end_tick]
+    return [
+        _clip_total(gap, start, end) if gap.lost_ticks else Gap(start, end, gap.reason)
+        for gap in gaps
+        if (start := max(gap.start_tick, start_tick)) < (end := min(gap.end_tick, end_tick))
+    ]
 
 
 def intersect_gaps(gaps: Sequence[Gap], ranges: Iterable[TickRange]) -> list[Gap]:
@@ -67,7 +94,11 @@ def intersect_gaps(gaps: Sequence[Gap], ranges: Iterable[TickRange]) -> list[Gap
     if not gaps:
         return []
     ticks = TickSet(ranges)
-    return [Gap(*part, gap.reason) for gap in gaps for part in ticks.list_present_ranges(gap.start_tick, gap.end_tick)]
+    return [
+        _clip_total(gap, *part) if gap.lost_ticks else Gap(*part, gap.reason)
+        for gap in gaps
+        for part in ticks.list_present_ranges(gap.start_tick, gap.end_tick)
+    ]
 
 
 def subtract_gaps(gaps: Iterable[Gap], removed: Iterable[Gap]) -> list[Gap]:
@@ -117,19 +148,14 @@ def remove_overlaps(gaps: Sequence[Gap]) -> list[Gap]:
     return merge_gaps(disjoint)
 
 
-def merge_observed_losses(losses: Sequence[Gap]) -> list[Gap]:
-    """Make `losses` disjoint. A writer reports `ring_overrun` if it knows no cause, so other reasons replace it."""
-    explained = [loss for loss in losses if loss.reason is not GapReason.RING_OVERRUN]
-    merged: list[Gap] = []
-    for loss in remove_overlaps([*explained, *subtract_gaps(set(losses).difference(explained), explained)]):
-        # Ticks that expire while a writer recovers from a fault are lost to that fault too. `frontend_down` needs
-        # evidence for each tick, or a dropped packet would account for an overrun of any length that follows it.
-        is_continuation = merged and merged[-1].end_tick == loss.start_tick and loss.reason is GapReason.RING_OVERRUN
-        if is_continuation and merged[-1].reason is not GapReason.FRONTEND_DOWN:
-            merged[-1] = Gap(merged[-1].start_tick, loss.end_tick, merged[-1].reason)
-        else:
-            merged.append(loss)
-    return merged
+def rank_observation(loss: Gap) -> tuple[bool, bool]:
+    """Of several reasons that were observed for one tick, a cause comes first, and `ring_overrun` last."""
+    return loss.reason is GapReason.RING_OVERRUN, loss.reason is GapReason.CAUSE_UNKNOWN
+
+
+def merge_observed_losses(losses: Iterable[Gap]) -> list[Gap]:
+    """Return merged, disjoint losses, in which each tick has its best observed reason."""
+    return select_gaps(sorted(sorted(set(losses)), key=rank_observation))
 
 
 class LogGap(NamedTuple):

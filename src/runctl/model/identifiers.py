@@ -1,5 +1,6 @@
 """Distinct types for the numbers and names that must not be confused."""
 
+from collections.abc import Iterable
 from enum import StrEnum
 from typing import Literal, NamedTuple, NewType
 
@@ -16,6 +17,9 @@ Incarnation = NewType("Incarnation", int)
 class Stream(StrEnum):
     REDUCED = "reduced"
     RAW = "raw"
+    # These two are described in `runctl.model.decisions`.
+    TRIGGERED = "triggered"
+    DECISIONS = "decisions"
 
     @property
     def code(self) -> int:
@@ -23,10 +27,17 @@ class Stream(StrEnum):
         return _STREAM_CODES[self]
 
 
-_STREAM_CODES = {Stream.REDUCED: 0, Stream.RAW: 1}
+_STREAM_CODES = {Stream.REDUCED: 0, Stream.RAW: 1, Stream.TRIGGERED: 2, Stream.DECISIONS: 3}
+# The streams that a front-end's entry in the configuration may declare.
 FRONTEND_STREAMS = (Stream.REDUCED, Stream.RAW)
+# The streams that `trigger_types` adds.
+TRIGGER_STREAMS = (Stream.TRIGGERED, Stream.DECISIONS)
 # The type of a stream in the configuration file, the HTTP API and the command line.
 StreamName = Literal["reduced", "raw"]
+
+
+def select_declared_streams(streams: Iterable[Stream]) -> tuple[Stream, ...]:
+    return tuple([stream for stream in streams if stream in FRONTEND_STREAMS])
 
 
 class NodeKind(StrEnum):

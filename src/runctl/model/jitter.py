@@ -18,6 +18,9 @@ class JitterEstimator:
         self.min_allowance_s = JITTER_S
         self._alarm_count, self._alarm_time = 0.0, -math.inf
 
+    def set_min_allowance(self, min_allowance_s: float) -> None:
+        self.min_allowance_s = min_allowance_s
+
     def get_allowance(self, now: float) -> float:
         if self._alarm_count <= TOLERATED_ALARM_COUNT:
             return self.min_allowance_s

@@ -12,10 +12,10 @@ from runctl.model.ticks import MIN_TICK, Tick, TickRange
 
 # No storage node has this boot ID, so a lease whose nodeset names it is fenced only when all its nodes have answered.
 UNKNOWN_BOOT_ID = Incarnation(0)
-# A writer may hold an epoch that neither etcd nor any storage node remembers, so a recovery skips this many.
-SKIPPED_EPOCH_COUNT = 1000
-# A writer can restart this many times and resume a lease without a controller. The limit also ends a loop of crashes.
-SUCCESSOR_EPOCH_COUNT = 3
+# Each restart of a writer without a controller takes one of these epochs. At one per second, they last for 11 days.
+SUCCESSOR_EPOCH_COUNT = 999_999
+# A writer may hold a lease that neither etcd nor any storage node remembers, so a recovery skips the epochs of 250.
+SKIPPED_EPOCH_COUNT = 250 * (1 + SUCCESSOR_EPOCH_COUNT)
 
 # Half-open.
 EpochRange = tuple[Epoch, Epoch]
@@ -31,7 +31,7 @@ class Writer(Struct, frozen=True, array_like=True, gc=False, cache_hash=True):
 class WriterRole(StrEnum):
     OWNER = "owner"
     STANDBY = "standby"
-    # A temporary third writer, granted when the other two are silent or behind. It acts like a standby.
+    # A third writer, in a third rack. It is dormant until the other two are silent, cannot save or are behind.
     AUXILIARY = "auxiliary"
     # Replaced, but valid until its successor saves.
     OUTGOING = "outgoing"
@@ -67,6 +67,10 @@ class LogState(Struct, frozen=True, array_like=True, gc=False):
     # Holes that a writer has reported as `frontend_down`, and that cannot be fenced yet. When they have left the ring,
     # a new writer cannot learn that reason from the front-end.
     frontend_gaps: tuple[TickRange, ...] = ()
+    # `skipped` may lack ranges before this tick.
+    forgotten_tick: Tick = MIN_TICK
+    # Committed ticks that may have stored gaps which no total includes yet. `final_tick` does not pass them.
+    uncounted: tuple[TickRange, ...] = ()
 
 
 class SlotRecord(Struct, frozen=True, omit_defaults=True):
@@ -82,6 +86,8 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     # The tick until which no server had capacity for the slot. It is MAX_TICK while that lasts. The slot then has no
     # owner, unless the controller hears no readout process at all.
     no_capacity_tick: Tick = MIN_TICK
+    # The first tick that this shortage can have kept unsaved.
+    shortage_start_tick: Tick = MIN_TICK
 
     def find_lease(self, role: WriterRole) -> Lease | None:
         for lease in self.leases:
@@ -96,6 +102,11 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     @property
     def owner(self) -> Writer | None:
         return self.find_writer(WriterRole.OWNER)
+
+    @property
+    def is_rebuilding(self) -> bool:
+        """Whether a lease stands for the ones that etcd has forgotten, after a rollback or a migration."""
+        return any(lease.writer is None for lease in self.leases)
 
     @property
     def epoch(self) -> Epoch:

@@ -44,6 +44,8 @@ class Borrower(Struct, frozen=True, omit_defaults=True):
     blocked_servers: tuple[str, ...] = ()
     # The cell has too little storage even with its slow disks, so a lender's slow disks are better than none.
     accepts_slow_disks: bool = False
+    # The cell can still write to enough disks, but a dump would fill them. So it only wants disks that have room.
+    needs_room: bool = False
     # Those of `unplaced_slots` that keep crashing their owners, and so may only get a process without other slots.
     exclusive_slots: tuple[SlotId, ...] = ()
 

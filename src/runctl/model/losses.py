@@ -71,7 +71,7 @@ def summarize_losses(record: CaptureRecord, losses: Iterable[LogGap]) -> LossSum
     tick_counts: Counter[LogId] = Counter()
     reasons = set()
     for slot, stream, gap in losses:
-        tick_counts[slot, stream] += gap.end_tick - gap.start_tick
+        tick_counts[slot, stream] += gap.tick_count
         reasons.add(gap.reason)
     return LossSummary(
         "run" if isinstance(record, RunRecord) else "dump",

@@ -12,7 +12,7 @@ from enum import Enum, auto
 
 from msgspec import Struct
 
-from runctl.model.gaps import Gap, GapReason
+from runctl.model.gaps import Gap, GapReason, clip_gaps
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, clip_ranges, count_ticks, merge_ranges, to_ticks
 from runctl.model.timing import Timing
@@ -151,6 +151,12 @@ class OutcomeTracker:
         """Losses may repeat or overlap. A tick that several streams of `slot` lost counts once."""
         if loss.reason is not GapReason.ALERT_LATE:
             self._lost_ranges.setdefault(slot, []).append((loss.start_tick, loss.end_tick))
+
+    def record_total(self, slot: SlotId, total: Gap, known_ticks: int) -> None:
+        """The ticks that `total` has gained since it had `known_ticks` count as one loss at its end."""
+        [recent] = clip_gaps([total], Tick(total.end_tick - to_ticks(LOSS_WINDOW_S)), total.end_tick)
+        if (tick_count := min(recent.lost_ticks, total.lost_ticks - known_ticks)) > 0:
+            self.record_loss(slot, Gap(Tick(total.end_tick - tick_count), total.end_tick, total.reason))
 
     def assess_slots(
         self, slots: Set[SlotId], now: float, present_tick: Tick | None, timing: Timing

@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Iterable
 from enum import StrEnum
+from itertools import groupby
 
 from msgspec import Struct, json
 from msgspec.structs import replace
@@ -130,24 +131,26 @@ class RestartRecord(Struct, frozen=True, kw_only=True):
         return self.state == "running" and server in self.drained_servers
 
 
+def resolve_partition(spec: ClusterSpec, version: ProcessSpec) -> str | None:
+    """Return the partition of `version`, or None if it belongs to all partitions.
+
+    A version can outlive its partition, as in the rollout after a rename. It then has the declared version's.
+    """
+    if version.partition is None or any(partition.name == version.partition for partition in spec.partitions):
+        return version.partition
+    return next((process.partition for process in spec.processes if process.name == version.name), version.partition)
+
+
 def find_followed_partition(spec: ClusterSpec, process: ProcessSpec) -> str | None:
     """A follower that is not tied to a partition follows the first one."""
     if not process.follows_run_state or not spec.partitions:
         return None
-    return process.partition or spec.partitions[0].name
+    return resolve_partition(spec, process) or spec.partitions[0].name
 
 
 def find_process_modules(spec: ClusterSpec, versions: Iterable[ProcessSpec]) -> tuple[str, ...] | None:
-    """Return the modules of the partitions that `versions` name, or None if one of them belongs to all partitions.
-
-    A version can outlive its partition, as in the rollout after a rename. It then has the declared version's modules.
-    """
-    declared = {process.name: process.partition for process in spec.processes}
-    valid_names = {None, *(partition.name for partition in spec.partitions)}
-    names = {
-        version.partition if version.partition in valid_names else declared.get(version.name, version.partition)
-        for version in versions
-    }
+    """Return the modules of the partitions of `versions`, or None if one of them belongs to all partitions."""
+    names = {resolve_partition(spec, version) for version in versions}
     if None in names:
         return None
     return tuple(module for partition in spec.partitions if partition.name in names for module in partition.modules)
@@ -178,11 +181,13 @@ def apply_version(process: ProcessSpec, version: ProcessSpec) -> ProcessSpec:
 def build_replica_specs(spec: ClusterSpec, replicas: Iterable[ReplicaRecord]) -> dict[str, ProcessSpec]:
     """Return each declared replica's settings by name. They are not the declared ones in an unfinished rollout."""
     versions = {replica.name: replica.process for replica in replicas}
-    return {
-        name: apply_version(process, versions.get(name, process))
-        for process in spec.processes
-        for name in list_replica_names(process)
-    }
+    specs: dict[str, ProcessSpec] = {}
+    for process in spec.processes:
+        # Each step of a transition calls this, and nearly all replicas of a process have one version.
+        for version, names in groupby(list_replica_names(process), versions.get):
+            resolved = replace(version, partition=resolve_partition(spec, version)) if version else process
+            specs |= dict.fromkeys(names, apply_version(process, resolved))
+    return specs
 
 
 def list_replica_names(process: ProcessSpec) -> list[str]:

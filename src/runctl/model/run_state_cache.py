@@ -1,7 +1,7 @@
 """The copy of the run state that daemons keep outside etcd, from which an older store is repaired."""
 
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from typing import Any, TypeVar
 
 from msgspec import Struct
@@ -36,11 +36,37 @@ class RunStateCache(Struct, frozen=True):
 def merge_records(
     records: Mapping[Any, RecordT], updates: Iterable[RecordT], max_count: int = sys.maxsize
 ) -> dict[int, RecordT]:
-    """Return the latest form of each of the `max_count` records with the highest numbers."""
+    """Return the latest form of each of the `max_count` records with the highest numbers.
+
+    Of two runs or dumps of different histories, the one that began last keeps the number.
+    """
     merged = dict(records)
     for update in updates:
-        merged[update.number] = max(update, merged.get(update.number, update), key=_rank_record)
+        known = merged.get(update.number, update)
+        if is_other_capture(update, known):
+            merged[update.number] = max(update, known, key=lambda record: record.start_tick)
+        else:
+            merged[update.number] = select_later_form(update, known)
     return {number: merged[number] for number in sorted(merged)[-max_count:]}
+
+
+def select_later_form(record: RecordT, other: RecordT) -> RecordT:
+    return max(record, other, key=_rank_record)
+
+
+def is_other_capture(record: CaptureRecord, other: CaptureRecord) -> bool:
+    """Return whether two records with the same number are from different histories."""
+    overlaps = (
+        isinstance(record, DumpRecord) and record.start_tick < other.stop_tick and other.start_tick < record.stop_tick
+    )
+    return not overlaps and get_capture_origin(record) != get_capture_origin(other)
+
+
+def get_capture_origin(record: CaptureRecord) -> Hashable:
+    """Return a value that never changes in `record`, and that no other run or dump has."""
+    if isinstance(record, RunRecord):
+        return record.partition, record.start_tick
+    return tuple((alert.key, alert.accepted_tick) for alert in record.alerts[:1]) or record.number
 
 
 def _rank_record(record: CaptureRecord) -> tuple[int, ...]:

@@ -31,7 +31,8 @@ class Window(Struct, frozen=True, kw_only=True):
     delay_ticks: int = 0
 
     def covers_stream(self, slot: SlotSpec, stream: Stream) -> bool:
-        return slot.resolve_stream(self.stream) is stream and (self.modules is None or slot.module in self.modules)
+        is_served = slot.resolve_stream(self.stream) is stream and stream in slot.streams
+        return is_served and (self.modules is None or slot.module in self.modules)
 
 
 class Exclusion(Struct, frozen=True, kw_only=True):
@@ -52,6 +53,21 @@ class Schedule(Struct, frozen=True, kw_only=True):
     # Daemons remember the highest numbers that they have seen, which exposes a store restored from a backup.
     last_run_number: int = 0
     last_dump_number: int = 0
+
+    def has_same_requests(self, other: "Schedule") -> bool:
+        return set(self.windows) == set(other.windows) and self.exclusions == other.exclusions
+
+
+class Proposal(Struct, frozen=True):
+    """What a transaction that is being sent to etcd adds to the schedule with `base_version`."""
+
+    base_version: int
+    tick: Tick
+    windows: tuple[Window, ...]
+    # The slots whose exclusions end at `tick`.
+    included_slots: frozenset[SlotId]
+    # The slots that return to dumps at `tick`, and stay excluded from runs.
+    dump_slots: frozenset[SlotId]
 
 
 def compute_requested_ranges(schedule: Schedule, slot: SlotSpec, stream: Stream) -> list[TickRange]:

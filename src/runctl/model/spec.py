@@ -5,6 +5,7 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from datetime import datetime
+from enum import StrEnum
 from functools import cached_property
 from typing import Any
 
@@ -13,9 +14,21 @@ from msgspec.structs import replace
 
 from runctl.model.cells import CellSpec, assign_cells
 from runctl.model.dump_reserve import compute_reserve_fraction
-from runctl.model.identifiers import FRONTEND_STREAMS, Address, CellId, NodeKind, SlotId, Stream, format_url
-from runctl.model.slot_ranges import expand_slots
-from runctl.model.ticks import Tick, convert_tick_to_time, convert_time_to_tick
+from runctl.model.identifiers import (
+    FRONTEND_STREAMS,
+    TRIGGER_STREAMS,
+    Address,
+    CellId,
+    NodeKind,
+    SlotId,
+    Stream,
+    format_url,
+    select_declared_streams,
+)
+from runctl.model.slot_ranges import SlotRanges, expand_slots
+from runctl.model.ticks import MIN_TICK, Tick, convert_tick_to_time, convert_time_to_tick
+from runctl.model.trigger_types import TriggerTypeSpec
+from runctl.model.webhooks import Webhook
 
 # Offsets from `ServerSpec.base_port`. Readout process N listens at its offset plus N.
 PORT_OFFSETS = {
@@ -45,6 +58,8 @@ DATA_KINDS = (NodeKind.STORAGE, NodeKind.ARCHIVER)
 CELL_KINDS = (NodeKind.READOUT, NodeKind.STORAGE)
 # It also has the logs of any slot that left the configuration before the cluster had cells.
 FIRST_CELL = CellId(0)
+# In the environment of a front-end's process, this holds its FrontendSettings as JSON.
+FRONTEND_SETTINGS_VARIABLE = "RUNCTL_FRONTEND"
 
 
 class DiskSpec(Struct, frozen=True):
@@ -126,11 +141,22 @@ class SlotSpec(Struct, frozen=True, kw_only=True):
     slot: SlotId
     module: str
     frontend: Address
+    # Each has a log. The declared streams come first, and then those of `assign_trigger_streams`.
     streams: tuple[Stream, ...] = FRONTEND_STREAMS
     reduced_bytes_per_s: float = 0.0
     raw_bytes_per_s: float = 0.0
     # The servers that are cabled to the front-end. None means all.
     placement: PlacementSpec | None = None
+    # The server that runs the front-end, if the file names one.
+    frontend_server: str | None = None
+
+    @property
+    def declared_streams(self) -> tuple[Stream, ...]:
+        return select_declared_streams(self.streams)
+
+    @property
+    def trigger_streams(self) -> tuple[Stream, ...]:
+        return self.streams[len(self.declared_streams) :]
 
     @property
     def dump_bytes_per_s(self) -> float:
@@ -142,7 +168,13 @@ class SlotSpec(Struct, frozen=True, kw_only=True):
 
     def resolve_stream(self, stream: Stream) -> Stream:
         """Return the stream that serves requests for `stream`: a front-end with one stream uses it for both."""
-        return stream if stream in self.streams else self.streams[0]
+        return stream if stream in self.streams or stream in TRIGGER_STREAMS else self.streams[0]
+
+    def get_declared_rate(self, stream: Stream) -> float:
+        """Return bytes per second, or 0 if the rate must be measured."""
+        if stream in TRIGGER_STREAMS:
+            return 0.0
+        return self.raw_bytes_per_s if stream is Stream.RAW else self.reduced_bytes_per_s
 
 
 class PartitionSpec(Struct, frozen=True):
@@ -191,6 +223,10 @@ class ProcessSpec(Struct, frozen=True, kw_only=True):
     min_ready_s: float = DEFAULT_MIN_READY_S
     ready_timeout_s: float = DEFAULT_READY_TIMEOUT_S
 
+    @property
+    def is_frontend(self) -> bool:
+        return FRONTEND_SETTINGS_VARIABLE in self.environment
+
 
 class RunTypeSpec(Struct, frozen=True, kw_only=True):
     name: str
@@ -214,6 +250,25 @@ class ArchiveSpec(Struct, frozen=True, kw_only=True):
     max_bytes_per_s: float | None = None
 
 
+class SlotDeparture(Struct, frozen=True):
+    """Slots that an `apply` has removed, or taken out of their partition, at `tick`."""
+
+    slot_ranges: SlotRanges
+    tick: Tick
+    # If set, the slots have left the partition of this process. Unlike the partition's name, this survives a rename.
+    process: str | None = None
+    # Above that of every earlier departure, even if the clock has stepped back. It is at least `tick`.
+    order_tick: Tick = MIN_TICK
+
+
+class SpecOrigin(StrEnum):
+    APPLIED = "applied"
+    # From a backup, so a later generation may exist on a server that is down.
+    RESTORED = "restored"
+    # A recovery has combined two specs, and no file describes the result.
+    MERGED = "merged"
+
+
 class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     name: str
     generation: int = 0
@@ -230,13 +285,29 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     partitions: tuple[PartitionSpec, ...] = ()
     processes: tuple[ProcessSpec, ...] = ()
     run_types: tuple[RunTypeSpec, ...] = ()
+    trigger_types: tuple[TriggerTypeSpec, ...] = ()
     reboot_command: tuple[str, ...] = ()
+    notifications: tuple[Webhook, ...] = ()
     alarm_webhook_url: str | None = None
     # Set by `apply`, which extends the cells of the previous generation. The configuration file does not have them.
     assigned_cells: tuple[CellSpec, ...] = ()
-    # When `apply` stored this content, in seconds since the Unix epoch. It never decreases as `generation` rises, and
-    # it orders the specs of two installations, whose generations are not comparable. Releases up to 0.3.0 stored none.
+    # When `apply` or `store restore` stored this content, in seconds since the Unix epoch by the detector's clock. It
+    # never decreases as `generation` rises, and it orders the specs of two installations, whose generations are not
+    # comparable. Releases up to 0.3.0 stored none.
     applied_time: float = 0.0
+    origin: SpecOrigin = SpecOrigin.APPLIED
+    # Set by `apply`: each slot's latest departure, overall and from each process. Releases up to 0.3.1 recorded none.
+    departures: tuple[SlotDeparture, ...] = ()
+
+    @cached_property
+    def departure_ticks(self) -> dict[SlotId, Tick]:
+        entries = (entry for entry in self.departures if entry.process is None)
+        return {slot: entry.tick for entry in entries for slot in expand_slots(entry.slot_ranges)}
+
+    @cached_property
+    def webhooks(self) -> tuple[Webhook, ...]:
+        """`alarm_webhook_url` is short for an entry of `notifications`."""
+        return self.notifications + ((Webhook(url=self.alarm_webhook_url),) if self.alarm_webhook_url else ())
 
     @cached_property
     def cells(self) -> tuple[CellSpec, ...]:
@@ -263,6 +334,29 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return {run_type.name: run_type for run_type in self.run_types}
 
     @cached_property
+    def trigger_types_by_name(self) -> dict[str, TriggerTypeSpec]:
+        return {trigger_type.name: trigger_type for trigger_type in self.trigger_types}
+
+    @cached_property
+    def slots_by_trigger_type(self) -> dict[str, list[SlotId]]:
+        """The slots that each type reads out for a decision that names none."""
+        return {
+            name: list(self.slots_by_id) if trigger_type.slots is None else expand_slots(trigger_type.slots)
+            for name, trigger_type in self.trigger_types_by_name.items()
+        }
+
+    @cached_property
+    def triggered_bytes_per_s(self) -> dict[SlotId, float]:
+        """The payload of each slot's trigger records while every type is at its `max_rate_hz`."""
+        duty_cycles: dict[SlotId, float] = dict.fromkeys(self.slots_by_id, 0.0)
+        for trigger_type in self.trigger_types:
+            for slot in duty_cycles.keys() & self.slots_by_trigger_type[trigger_type.name]:
+                duty_cycles[slot] += trigger_type.max_rate_hz * trigger_type.window_s
+        return {
+            slot.slot: duty_cycles[slot.slot] * (slot.raw_bytes_per_s or slot.dump_bytes_per_s) for slot in self.slots
+        }
+
+    @cached_property
     def slots_by_id(self) -> dict[SlotId, SlotSpec]:
         return {slot.slot: slot for slot in self.slots}
 
@@ -285,6 +379,26 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return {slot.slot: names[repr(slot.placement)] for slot in self.slots if slot.placement}
 
     @cached_property
+    def ring_slots_by_server(self) -> dict[str, list[SlotId]]:
+        """The slots whose rings are in a server's memory, because their front-end names it or has its address."""
+        names_by_host = {host: server.name for server in self.servers for host in server.hosts}
+        slots: dict[str, list[SlotId]] = {}
+        for slot in self.slots:
+            if name := slot.frontend_server or names_by_host.get(slot.frontend.host):
+                slots.setdefault(name, []).append(slot.slot)
+        return slots
+
+    @cached_property
+    def supervised_frontends(self) -> set[Address]:
+        """The addresses of the front-ends that an agent runs."""
+        names = {process.name for process in self.processes if process.is_frontend}
+        return {
+            slot.frontend
+            for slot in self.slots
+            if slot.frontend_server and format_frontend_process(slot.frontend_server, slot.frontend) in names
+        }
+
+    @cached_property
     def data_link_peers(self) -> dict[str, list[Address]]:
         """By rack, the storage nodes of other racks with which those that have a `data_host` check their link."""
         nodes = self.list_nodes(NodeKind.STORAGE)
@@ -304,6 +418,14 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
     def dump_reserve_bytes(self) -> int:
         """What each storage node keeps free for two dumps. With several cells, use the result of `select_cell`."""
         return self.compute_dump_reserve(self.list_nodes(NodeKind.STORAGE))
+
+    @cached_property
+    def is_dump_size_unknown(self) -> bool:
+        """Whether some slot declares no rate for the stream that a dump requests."""
+        return any(
+            not (slot.raw_bytes_per_s if len(slot.declared_streams) > 1 else slot.dump_bytes_per_s)
+            for slot in self.slots
+        )
 
     def compute_dump_reserve(self, nodes: Iterable[NodeSpec]) -> int:
         """Return `dump_reserve_bytes` for the case that only `nodes` take data."""
@@ -407,6 +529,10 @@ def select_spread_nodes(nodes: Iterable[NodeSpec], seed: str, count: int = 8) ->
         return rack_sizes[node.server.rack]
 
     return sorted({node.server.name: node for node in shuffled}.values(), key=count_node)[:count]
+
+
+def format_frontend_process(server_name: str, address: Address) -> str:
+    return f"frontend-{server_name}-{address.port}"
 
 
 def build_disk_name(server_name: str, path: str) -> str:

@@ -1,6 +1,7 @@
-"""Atomic, durable replacement of files."""
+"""Atomic, durable replacement of files, and listings that ignore other programs' entries."""
 
 import os
+import re
 import resource
 import tempfile
 from collections.abc import Iterator
@@ -28,6 +29,16 @@ def open_atomic_file(path: Path) -> Iterator[BinaryIO]:
 def write_file_atomically(path: Path, data: bytes) -> None:
     with open_atomic_file(path) as file:
         file.write(data)
+
+
+def list_own_files(directory: Path, name_pattern: str) -> list[Path]:
+    """Return the entries of `directory`, other than directories, whose whole name matches `name_pattern`.
+
+    File servers, editors and operators leave entries in data directories. Those are not even passed to `stat`.
+    """
+    with os.scandir(directory) as entries:
+        names = [entry.name for entry in entries if re.fullmatch(name_pattern, entry.name) and not entry.is_dir()]
+    return [directory / name for name in sorted(names)]
 
 
 def sync_directory(directory: Path) -> None:

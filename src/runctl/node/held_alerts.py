@@ -1,11 +1,12 @@
 """Asking the agents for the alerts that etcd may not have recorded yet."""
 
 import asyncio
+from collections.abc import Collection, Container
 from typing import NamedTuple
 
 from runctl.model.control import Alert
 from runctl.model.identifiers import Address, NodeKind
-from runctl.model.spec import ClusterSpec, compute_quorum
+from runctl.model.spec import ClusterSpec, ServerSpec, compute_quorum
 from runctl.node.alert_forwarder import ATTEMPT_DELAY_S
 from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
@@ -16,7 +17,7 @@ from runctl.transport.peers import PeerPool
 CALL_TIMEOUT_S = 1.0
 # The connections are idle between alerts, and there is one for each server.
 KEEPALIVE_INTERVAL_S = 10.0
-# Once most agents have answered a query for unrecorded alerts, the others get this long.
+# Once most agents have answered a query, the others get this long.
 MINORITY_TIMEOUT_S = 0.25
 # A storage node has passed an alert to its agent within this time.
 FORWARDING_TIMEOUT_S = ATTEMPT_DELAY_S + 0.1
@@ -42,8 +43,20 @@ def extend_keepalive_interval(peers: PeerPool, address: Address) -> None:
 
 class AlertQueryResult(NamedTuple):
     alerts: set[Alert]
-    # Whether every agent has answered.
-    is_complete: bool
+    # The servers whose agents have not answered.
+    silent_servers: list[ServerSpec]
+
+
+def list_possible_holders(
+    spec: ClusterSpec, silent_servers: Collection[ServerSpec], absent_nodes: Container[str]
+) -> list[str]:
+    """Return the storage servers among `silent_servers` if they may hold an acknowledged alert that no other one knows.
+
+    A writer confirms an alert only through storage nodes in `replica_count` racks, which pass it to their agents.
+    """
+    names = {node.server.name for node in spec.list_nodes(NodeKind.STORAGE) if node.name not in absent_nodes}
+    racks_by_name = {server.name: server.rack for server in silent_servers if server.name in names}
+    return sorted(racks_by_name) if len(set(racks_by_name.values())) >= spec.replica_count else []
 
 
 async def fetch_unrecorded_alerts(peers: PeerPool, spec: ClusterSpec) -> AlertQueryResult:
@@ -52,29 +65,29 @@ async def fetch_unrecorded_alerts(peers: PeerPool, spec: ClusterSpec) -> AlertQu
     An alert is acknowledged even if it reached only one writer. That writer's agent may be unreachable, but the storage
     nodes that confirmed its leases pass the alert to theirs.
     """
-    addresses = [
-        agent.address
+    servers = {
+        agent.address: agent.server
         for agent in spec.list_nodes(NodeKind.AGENT)
         if agent.server.slot_capacity or NodeKind.STORAGE in agent.server.roles
-    ]
+    }
     loop = asyncio.get_running_loop()
     forwarded_time = loop.time() + FORWARDING_TIMEOUT_S
-    replies = await _query_agents(peers, addresses)
-    is_complete = len(replies) == len(addresses)
-    if not is_complete:
+    replies = await query_agents(peers, list(servers), GetUnrecordedAlerts())
+    alerts = {alert for reply in replies.values() for alert in reply.alerts}
+    if silent_servers := [server for address, server in servers.items() if address not in replies]:
         await asyncio.sleep(forwarded_time - loop.time())
-        for address, alerts in (await _query_agents(peers, list(replies))).items():
-            replies[address] += alerts
-    return AlertQueryResult({alert for alerts in replies.values() for alert in alerts}, is_complete)
+        for reply in (await query_agents(peers, list(replies), GetUnrecordedAlerts())).values():
+            alerts.update(reply.alerts)
+    return AlertQueryResult(alerts, silent_servers)
 
 
-async def _query_agents(peers: PeerPool, addresses: list[Address]) -> dict[Address, list[Alert]]:
+async def query_agents(peers: PeerPool, addresses: list[Address], request: Request[ReplyT]) -> dict[Address, ReplyT]:
     pending_addresses, replied = set(addresses), Broadcast()
-    replies: dict[Address, list[Alert]] = {}
+    replies: dict[Address, ReplyT] = {}
 
     async def query_agent(address: Address) -> None:
-        if reply := await call_agent(peers, address, GetUnrecordedAlerts()):
-            replies[address] = reply.alerts
+        if reply := await call_agent(peers, address, request):
+            replies[address] = reply
             extend_keepalive_interval(peers, address)
         pending_addresses.remove(address)
         replied.notify()

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -40,6 +41,8 @@ logger = logging.getLogger(__name__)
 
 # While there is no active controller, agents ask each other for a newer spec, and daemons ask their agent.
 SPEC_POLL_INTERVAL_S = 2.0
+# The direct path is normally a little faster than the controller, which need not hear of that from every daemon.
+MARKS_REPORT_DELAY_S = 0.3
 
 
 class ControllerLink(Router):
@@ -65,14 +68,21 @@ class ControllerLink(Router):
         self.run_state_cache = RunStateCache()
         # The schedule in force: the one with the highest version, from the controller or from the direct path.
         self.schedule_update: ScheduleUpdate | None = None
-        # The schedule version that a controller last sent, or that the controllers were last told of.
-        self._shared_version = 0
+        # The schedule version that a controller last sent, and the one that the controllers were last told of.
+        self.published_version = self._reported_version = 0
+        # When they are told of a higher version, unless they have published it by then.
+        self._marks_due_time = math.inf
         # Called after Register on each new connection, to send the state that every controller needs.
         self.on_connect: Callable[[Connection], None] = lambda connection: None
         # Called on each Leadership message, to send the state that only the active controller needs.
         self.on_leadership: Callable[[], None] = lambda: None
         # Called when either path has replaced `schedule_update`.
         self.on_schedule: Callable[[ScheduleUpdate], None] = lambda update: None
+        # Called with `marks` when the active controller has sent its own.
+        self.on_marks: Callable[[HighWaterMarks], None] = lambda marks: None
+        # A writer's heartbeats share the wake-ups of its polls, which have their own phase.
+        self.get_heartbeat_phase: Callable[[], float | None] = lambda: None
+        router.add(MarksReport, self._accept_marks)
         router.add(ScheduleUpdate, self._accept_published_schedule)
         self.add(Leadership, self._accept_leadership)
         router.add(GetRunStateCache, lambda *_: RunStateCacheReport(self.run_state_cache))
@@ -83,6 +93,13 @@ class ControllerLink(Router):
 
     def is_active_connection(self, connection: Connection) -> bool:
         return connection is self._active
+
+    async def wait_for_outage(self) -> None:
+        """Return when there is no active controller, but not before SPEC_POLL_INTERVAL_S has passed."""
+        await asyncio.sleep(SPEC_POLL_INTERVAL_S)
+        while self._active and not self._active.is_closed:
+            await self._active.wait_closed()
+            await asyncio.sleep(self.get_phase_delay(SPEC_POLL_INTERVAL_S))
 
     async def run(self) -> None:
         context = self._context
@@ -98,15 +115,14 @@ class ControllerLink(Router):
                     self.addresses, Heartbeat(context.node.name, context.incarnation, sequence)
                 )
                 self._report_raised_marks()
-                await asyncio.sleep(self.get_phase_delay(self.timing.get_heartbeat_interval(context.node.kind)))
+                interval_s = self.timing.get_heartbeat_interval(context.node.kind)
+                await asyncio.sleep(self.get_phase_delay(interval_s, self.get_heartbeat_phase()))
 
     async def _follow_agent_spec(self) -> None:
         """Only the active controller sends new addresses, and an `apply` that this daemon missed may have added it."""
         context = self._context
         while True:
-            await asyncio.sleep(SPEC_POLL_INTERVAL_S)
-            if self.is_connected:
-                continue
+            await self.wait_for_outage()
             with contextlib.closing(PeerPool(context.network)) as peers:
                 _, spec = await fetch_peer_specs(peers, [context.node.server], self._address_generation)
             if spec and spec.generation > self._address_generation and not self.is_connected:
@@ -114,12 +130,12 @@ class ControllerLink(Router):
                 controllers = spec.list_controllers(context.spec.find_node_cell(context.node))
                 self.addresses = [node.address for node in controllers] or self.addresses
 
-    def get_phase_delay(self, interval_s: float) -> float:
+    def get_phase_delay(self, interval_s: float, phase_s: float | None = None) -> float:
         """Return the time until a periodic timer is due. The timers of a process share a phase, and so wake-ups.
 
         Processes have different phases, which evens out the load.
         """
-        phase_s = derive_timer_phase(self._context.incarnation)
+        phase_s = derive_timer_phase(self._context.incarnation) if phase_s is None else phase_s
         return MIN_TIMER_DELAY_S + (phase_s - asyncio.get_running_loop().time() - MIN_TIMER_DELAY_S) % interval_s
 
     async def call(self, request: Request[ReplyT], timeout_s: float) -> ReplyT:
@@ -149,13 +165,17 @@ class ControllerLink(Router):
         if self.marks != previous:
             self.broadcast(MarksReport(self.marks))
 
+    def _accept_marks(self, _: Connection, report: MarksReport) -> None:
+        self.marks = merge_marks([self.marks, report.marks])
+        self.on_marks(self.marks)
+
     def accept_direct_schedule(self, update: ScheduleUpdate) -> None:
         """Adopt a committed schedule that no controller has sent, if it is newer than the one in force."""
         if self.schedule_update is None or update.schedule.version > self.schedule_update.schedule.version:
             self._adopt_schedule(update)
 
     def _accept_published_schedule(self, _: Connection, update: ScheduleUpdate) -> None:
-        self._shared_version = update.schedule.version
+        self.published_version = self._reported_version = update.schedule.version
         # A starved controller can publish a version long after the direct path has delivered the next one.
         if self.schedule_update is None or update.schedule.version >= self.schedule_update.schedule.version:
             self._adopt_schedule(update)
@@ -173,8 +193,12 @@ class ControllerLink(Router):
 
     def _report_raised_marks(self) -> None:
         """If etcd forgets a transition that no controller saw, only the marks of the daemons reveal that."""
-        if self.schedule_update and self.schedule_update.schedule.version > self._shared_version:
-            self._shared_version = self.schedule_update.schedule.version
+        if self.schedule_update is None or self.schedule_update.schedule.version <= self._reported_version:
+            self._marks_due_time = math.inf
+        elif (now := asyncio.get_running_loop().time()) < self._marks_due_time:
+            self._marks_due_time = min(self._marks_due_time, now + MARKS_REPORT_DELAY_S)
+        else:
+            self._reported_version = self.schedule_update.schedule.version
             self.broadcast(MarksReport(self.marks))
 
     def _accept_leadership(self, connection: Connection, leadership: Leadership) -> None:

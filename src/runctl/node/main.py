@@ -8,6 +8,7 @@ import logging
 import os
 import secrets
 import signal
+import time
 from pathlib import Path
 
 import uvloop
@@ -20,13 +21,14 @@ from runctl.node.credentials import CLUSTER_KEY_FILE, FRONTEND_KEY_FILE, read_ke
 from runctl.node.directories import ROOT_DIRECTORY, resolve_node_directory
 from runctl.node.files import raise_descriptor_limit
 from runctl.node.memory import release_freed_memory
+from runctl.node.spans import open_span_trace
 from runctl.transport.tcp import FrontendNetwork, TcpNetwork
 from runctl.transport.timers import derive_timer_phase
 
 DAEMON_MODULES = {
     NodeKind.CONTROLLER: "runctl.controller.daemon",
     NodeKind.API: "runctl.api_server.daemon",
-    NodeKind.ETCD: "runctl.etcd.daemon",
+    NodeKind.ETCD: "runctl.etcd_supervisor.daemon",
     NodeKind.STORAGE: "runctl.storage.daemon",
     NodeKind.ARCHIVER: "runctl.archive.daemon",
     NodeKind.READOUT: "runctl.readout.daemon",
@@ -34,6 +36,8 @@ DAEMON_MODULES = {
 # One request can allocate several objects per slot. The default of 700 would promote them all to older generations.
 CONTROL_PLANE_GC_THRESHOLD = 50_000
 LOG_FORMAT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
+# `runctl logs` merges and selects the lines of several servers by their times.
+logging.Formatter.converter = time.gmtime
 
 
 def set_process_title(kind: str, name: str) -> None:
@@ -62,7 +66,12 @@ def build_context(
         credentials_directory=credentials_directory,
         incarnation=incarnation,
         pid=os.getpid(),
-        network=TcpNetwork(read_keys(credentials_directory / CLUSTER_KEY_FILE), timer_phase_s=phase_s),
+        network=TcpNetwork(
+            read_keys(credentials_directory / CLUSTER_KEY_FILE),
+            local_hosts=node.server.hosts if node.kind is NodeKind.READOUT else (),
+            listens_locally=node.kind is NodeKind.STORAGE,
+            timer_phase_s=phase_s,
+        ),
         frontend_network=FrontendNetwork(
             read_keys(credentials_directory / FRONTEND_KEY_FILE),
             is_relay=node.kind is NodeKind.READOUT,
@@ -78,6 +87,7 @@ def run_node(
     set_process_title(node.kind, node.name)
     logging.basicConfig(level=logging.INFO, format=LOG_FORMAT, force=True)
     raise_descriptor_limit()
+    open_span_trace(node.name)
     # No daemon does linear algebra, and NumPy would otherwise start a thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Imports create little garbage, and collections would add a sixth to their time.

@@ -15,14 +15,14 @@ QUERY_TIMEOUT_S = 1.0
 
 
 class PeerSpecs(NamedTuple):
-    answer_count: int
+    silent_servers: list[str]
     newer_spec: ClusterSpec | None
 
 
 async def fetch_peer_specs(
     peers: PeerPool, servers: Iterable[ServerSpec], known_generation: int, controllers: Iterable[NodeSpec] = ()
 ) -> PeerSpecs:
-    """Return the answer count of `controllers` and the agents of `servers`, and their newest spec, if newer."""
+    """Ask `controllers` and the agents of `servers`. Return the servers that are silent, and any newer spec."""
 
     async def fetch_packed_spec(address: Address) -> bytes | None:
         try:
@@ -31,6 +31,7 @@ async def fetch_peer_specs(
             return None
 
     agents = [agent for server in servers for agent in list_server_nodes(server, NodeKind.AGENT)]
-    replies = await asyncio.gather(*map(fetch_packed_spec, {node.address for node in (*agents, *controllers)}))
-    newest = max(map(unpack_spec, set(filter(None, replies))), key=lambda spec: spec.generation, default=None)
-    return PeerSpecs(sum(reply is not None for reply in replies), newest)
+    addresses = list(dict.fromkeys(node.address for node in (*agents, *controllers)))
+    replies = dict(zip(addresses, await asyncio.gather(*map(fetch_packed_spec, addresses)), strict=True))
+    newest = max(map(unpack_spec, set(filter(None, replies.values()))), key=lambda spec: spec.generation, default=None)
+    return PeerSpecs([agent.server.name for agent in agents if replies[agent.address] is None], newest)

@@ -89,7 +89,9 @@ def reap_children() -> dict[int, int]:
     exit_codes = {}
     with contextlib.suppress(ChildProcessError):
         while (result := os.waitpid(-1, os.WNOHANG))[0]:
-            exit_codes[result[0]] = os.waitstatus_to_exitcode(result[1])
+            # A tracer is also told of each stop.
+            if not os.WIFSTOPPED(result[1]):
+                exit_codes[result[0]] = os.waitstatus_to_exitcode(result[1])
     return exit_codes
 
 

@@ -8,10 +8,12 @@ MAX_PROXY_COUNT = 16
 
 
 def select_proxies(spec: ClusterSpec, request: GetProxies) -> ProxyList:
+    cabling = spec.cabled_servers.get(request.slots[0])
     nodes = [
         node
         for node in spec.list_nodes(NodeKind.READOUT)
-        if node.server.name != request.server and spec.is_cabled(request.slot, node.server.name)
+        if node.server.name != request.server and (cabling is None or node.server.name in cabling)
     ]
     selected = select_spread_nodes(nodes, request.node, MAX_PROXY_COUNT)
-    return ProxyList(spec.generation, {node.name: node.address for node in selected})
+    slots = [slot for slot in request.slots if spec.cabled_servers.get(slot) == cabling]
+    return ProxyList(spec.generation, {node.name: node.address for node in selected}, slots)

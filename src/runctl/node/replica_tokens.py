@@ -15,8 +15,8 @@ class ReplicaClaims(msgspec.Struct, frozen=True):
     name: str
     epoch: int
     role: str
-    # That of the version which runs under `epoch`, or "" if it has none. None in a token of release 0.3.0 or earlier.
-    partition: str | None = None
+    # That of the version which runs under `epoch`, or "" if it has none.
+    partition: str = ""
 
 
 def build_replica_claims(replica: ReplicaRecord) -> ReplicaClaims:

@@ -14,10 +14,12 @@ ResultT = TypeVar("ResultT")
 
 
 class SharedFetch(Generic[ResultT]):
-    """Runs `fetch` for any number of callers, one run at a time."""
+    """Runs `fetch` for any number of callers, one run at a time. The runs start at least `interval_s` apart."""
 
-    def __init__(self, fetch: Callable[[], Coroutine[None, None, ResultT]]) -> None:
+    def __init__(self, fetch: Callable[[], Coroutine[None, None, ResultT]], interval_s: float = 0.0) -> None:
         self._fetch = fetch
+        self._interval_s = interval_s
+        self._earliest_time = float("-inf")
         self._lock = asyncio.Lock()
         self._next_task: asyncio.Task[ResultT] | None = None
         self._started_task: asyncio.Task[ResultT] | None = None
@@ -33,7 +35,11 @@ class SharedFetch(Generic[ResultT]):
         return self._next_task
 
     async def _run_fetch(self) -> ResultT:
+        get_time = asyncio.get_running_loop().time
         async with self._lock:
+            if (delay_s := self._earliest_time - get_time()) > 0:
+                await asyncio.sleep(delay_s)
+            self._earliest_time = get_time() + self._interval_s
             self._started_task, self._next_task = self._next_task, None
             return await self._fetch()
 

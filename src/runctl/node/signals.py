@@ -1,7 +1,12 @@
-"""A level-triggered wake-up for loops that reconcile from state."""
+"""Wake-ups: level-triggered ones for loops that reconcile from state, and futures that need no task."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
+from typing import TypeVar
+
+InputT = TypeVar("InputT")
+ResultT = TypeVar("ResultT")
 
 
 class Signal:
@@ -46,3 +51,31 @@ class Broadcast:
         except TimeoutError:
             return False
         return True
+
+
+@contextmanager
+def prefetch_result(coroutine: Coroutine[object, None, ResultT]) -> Iterator[asyncio.Task[ResultT]]:
+    """Run `coroutine` during the block. Its exception is raised only where the block awaits it."""
+    task = asyncio.create_task(coroutine)
+    try:
+        yield task
+    finally:
+        if not task.cancel() and not task.cancelled():
+            task.exception()
+
+
+def map_future(future: asyncio.Future[InputT], convert: Callable[[InputT], ResultT]) -> asyncio.Future[ResultT]:
+    """Return a future of `convert(future.result())`. It costs less than a task, and cancelling it leaves `future`."""
+    mapped: asyncio.Future[ResultT] = future.get_loop().create_future()
+
+    def set_result(future: asyncio.Future[InputT]) -> None:
+        if future.cancelled():
+            mapped.cancel()
+        elif not mapped.done():
+            try:
+                mapped.set_result(convert(future.result()))
+            except Exception as error:
+                mapped.set_exception(error)
+
+    future.add_done_callback(set_result)
+    return mapped

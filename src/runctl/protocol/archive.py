@@ -1,7 +1,7 @@
 """Requests to archivers, and to the run controller about the file catalogue.
 
 A new file is staged, catalogued in etcd, and only then published under its final name. The run controller catalogues no
-staged file that overlaps another file, so no crash or link cut archives a tick twice.
+staged file that overlaps another file, except a rewrite of such files, so no crash or link cut archives a tick twice.
 """
 
 from collections.abc import Iterable
@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from runctl.model.archive import ArchiveFile, FileRange, OffsiteCopy
-from runctl.model.blocks import Block, LogRange
+from runctl.model.blocks import Block, BlockForm, LogRange
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, SlotId, Stream
@@ -34,6 +34,14 @@ class FileCopy(Struct, frozen=True, array_like=True):
     read_error: str = ""
 
 
+class FileSource(Struct, frozen=True):
+    """The ticks that a rewrite reads from one archive file, and the archivers that hold it."""
+
+    name: str
+    addresses: tuple[Address, ...]
+    ranges: tuple[FileRange, ...]
+
+
 class WriteTask(Struct, frozen=True, kw_only=True, tag=True):
     """Write `ranges` to a new file. The archiver leaves out what is unreadable or exceeds `max_bytes`."""
 
@@ -43,6 +51,8 @@ class WriteTask(Struct, frozen=True, kw_only=True, tag=True):
     run_numbers: tuple[int, ...]
     dump_numbers: tuple[int, ...]
     max_bytes: int
+    # If there are any, their ranges tile `ranges`, and the logs are not read.
+    sources: tuple[FileSource, ...] = ()
 
 
 class CopyTask(Struct, frozen=True, tag=True):
@@ -122,6 +132,23 @@ class ReadArchivedBlocks(Request[ArchivedBlocks]):
     max_bytes: int
     # These are read in order after `range`, while the reply is below `max_bytes`.
     next_ranges: list[LogRange] = []
+    # `max_bytes` counts the full size.
+    form: BlockForm = BlockForm.FULL
+
+
+class TriggerTicks(Message):
+    ticks: list[Tick]
+    # The ranges of `decisions` logs that were searched.
+    searched_ranges: list[FileRange]
+
+
+class FindTriggerTicks(Request[TriggerTicks]):
+    """Search the receiver's files of the `decisions` stream that overlap the range, for at most `timeout_s`."""
+
+    trigger_id: str
+    start_tick: Tick
+    end_tick: Tick
+    timeout_s: float
 
 
 class ScrubArchiveFile(Request[Done]):
@@ -140,6 +167,8 @@ class CopyLocation(Struct, frozen=True):
 class FileLocation(Struct):
     file: ArchiveFile
     copies: list[CopyLocation]
+    # Only in a FileLocationList: the files with which it shares ticks, until it has been rewritten.
+    overlapping_files: list[str] = []
 
 
 class FileLocationList(Message):
@@ -197,7 +226,7 @@ class ReleaseArchiveFiles(Request[ReleasedFiles]):
     operator: str
     reason: str
     is_dry_run: bool = False
-    # Also release the files of real dumps that have no recorded off-site copy, and those whose loss is not proven.
+    # Also release the files that lack a required off-site mark, and those whose loss is not proven.
     is_forced: bool = False
     plan: FilePlan | None = None
 
@@ -246,6 +275,15 @@ class ArchivePlan(Message, kw_only=True):
     trims: list[Trim] = []
     backlog_bytes: float = 0.0
     backlog_age_ticks: int = 0
+    # The trimmed ticks for which the cell needs a ReportArchivedSkips.
+    skip_questions: list[LogRange] = []
+
+
+class ReportArchivedSkips(Request[Done]):
+    """Of the `examined` ticks, the archive has `skipped` as `not_requested` records."""
+
+    examined: list[LogRange]
+    skipped: list[LogRange]
 
 
 class PlanArchive(Request[ArchivePlan], kw_only=True):

@@ -1,13 +1,16 @@
 """The base classes of all messages.
 
-A message's type code is the CRC-32 of its class name, so class names are part of the wire format. A receiver ignores
-unknown fields, so a later release may append fields that have defaults.
+A message that a front-end or another release must understand states its `type_code`. Any other has the CRC-32 of its
+class name, and may be renamed together with a new protocol version. A receiver ignores unknown fields, so a later
+release may append fields that have defaults.
 """
 
 import zlib
 from typing import ClassVar, Generic, TypeVar
 
 from msgspec import Struct
+
+from runctl.model.chunks import Chunk
 
 MESSAGE_TYPES: dict[int, type["Message"]] = {}
 
@@ -19,9 +22,13 @@ class Message(Struct):
 
     def __init_subclass__(cls) -> None:
         super().__init_subclass__()
-        cls.type_code = zlib.crc32(cls.__name__.encode())
+        cls.type_code = vars(cls).get("type_code") or zlib.crc32(cls.__name__.encode())
         if MESSAGE_TYPES.setdefault(cls.type_code, cls) is not cls:
             raise TypeError(f"message {cls.__name__} has the type code of {MESSAGE_TYPES[cls.type_code]}")
+
+    def list_chunks(self) -> list[Chunk]:
+        """A message of bulk data returns its chunks in the order of their encoding, to be verified in one pass."""
+        return []
 
 
 ReplyT = TypeVar("ReplyT", bound=Message)
@@ -34,9 +41,12 @@ class Request(Message, Generic[ReplyT]):
 class Done(Message):
     """The reply of a handler that returns None."""
 
+    type_code: ClassVar[int] = 0xB01F4F95
+
 
 class Refusal(Message):
     """The reply of a handler that raises RefusedError."""
 
+    type_code: ClassVar[int] = 0x55D9CAD6
     code: str
     reason: str

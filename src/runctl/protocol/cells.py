@@ -88,6 +88,8 @@ class CellSummary(Message, kw_only=True):
     # Both are None while the lag of any slot is unknown.
     max_unsaved_age_s: float | None
     min_ring_headroom_s: float | None
+    # None until the reconcilers run.
+    tolerated_rack_loss_count: int | None = None
     # These two cover the time since the previous summary, and are None if it had no evidence.
     lowest_headroom_s: float | None
     readiness: ReadinessSummary | None

@@ -4,7 +4,7 @@ from runctl.model.identifiers import Address, SlotId
 from runctl.model.spec import NodeSpec
 from runctl.model.ticks import Tick
 from runctl.protocol.base import Message, Request
-from runctl.protocol.frontend import RingData
+from runctl.protocol.frontend import RingData, SubmissionResults, SubmitDecisions
 
 
 class ClusterTime(Message):
@@ -25,6 +25,13 @@ class PollFrontend(Request[RingData]):
     """To a readout process, which reads the clock of a front-end that the sender may not reach itself."""
 
     address: Address
+
+
+class RelayDecisions(Request[SubmissionResults]):
+    """From an API server to a readout process, which passes `request` to a front-end that only it may reach."""
+
+    address: Address
+    request: SubmitDecisions
 
 
 class WitnessList(Message):

@@ -4,7 +4,7 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from runctl.model.extents import Extent
+from runctl.model.extents import Extent, StorageReplica
 from runctl.model.frontend_faults import FrontendFault
 from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, CellId, Epoch, SlotId, Stream
@@ -31,6 +31,8 @@ class AssignedSlot(Struct):
     stored_ranges: dict[Stream, list[TickRange]] = {}
     # The logs are being rebuilt from storage, so `saved_ranges` may lack runs and dumps that have left the schedule.
     is_rebuilding: bool = False
+    # The controller hears the owner or the standby, so an auxiliary lease is dormant.
+    is_served: bool = False
 
 
 class Assignment(Message):
@@ -73,15 +75,19 @@ class StreamProgress(Struct, array_like=True, gc=False):
     """What a writer knows of one log from its first tick on, including what the other writers have told it."""
 
     stream: Stream
-    # Only the latest MAX_EXTENT_COUNT.
+    # Only the latest MAX_EXTENT_COUNT. `SlotProgress.is_partial` applies to this list and the next.
     extents: list[Extent]
     # Requested ticks that can no longer be read, with the observed reason. Only the latest EXACT_LOSS_COUNT are exact.
     losses: list[Gap]
     # The ticks that the writer holds in memory and has not saved yet.
     queued: list[TickRange]
-    # The range that it is reading from the ring.
+    # The range that it is reading from the ring, or is about to.
     reading: TickRange | None
     bytes_per_s: float
+    # The part of `queued` for which the writer's nodeset has no space. It is no claim, because another may have.
+    refused: list[TickRange] = []
+    # It includes every stored gap of `extents`.
+    stored_gap_range: TickRange | None = None
 
 
 class SlotProgress(Struct, array_like=True, gc=False):
@@ -99,10 +105,13 @@ class SlotProgress(Struct, array_like=True, gc=False):
     claim_age_s: float = 0.0
     # The cluster clock when the report was built. Over a slow link it can be seconds old on arrival.
     report_tick: Tick = MAX_TICK
-    # The ticks that leave the ring during the front-end's latest outage. Their loss counts as `frontend_down`.
-    outage_range: TickRange | None = None
+    # The ticks that the front-end's latest outages, and the writer's latest lack of capacity, would explain if lost.
+    outages: list[Gap] = []
     # The part of `unsaved_age_s` that a tick may take to reach the ring.
     frontend_latency_s: float = 0.0
+    # `streams` omits the extents and losses of the sender's previous report of this slot on the same connection. In a
+    # ReportProgress, it omits those of the report with `base_sequence`.
+    is_partial: bool = False
 
     @property
     def backlog_s(self) -> float:
@@ -111,16 +120,57 @@ class SlotProgress(Struct, array_like=True, gc=False):
 
 
 class PeerReport(Message, array_like=True):
-    """From a writer that is saving to the other writers of those slots, after each flush."""
+    """From a writer that is saving to the other writers of those slots, after each flush that changes anything."""
 
     node: str
     slots: list[SlotProgress]
-    # The sender has nothing to save, so its next report is due only after IDLE_INTERVAL_S.
-    is_idle: bool = False
+    # The time until the next report or heartbeat, or 0 if one follows each flush. It is longer while the sender has
+    # nothing to save, and for a dormant writer.
+    interval_s: float = 0.0
+    # Heartbeats refer to it. It is 0 in the reply to GetPeerReport.
+    sequence: int = 0
+
+
+class GroupExtent(Struct, array_like=True, gc=False):
+    """One extent of each of several logs."""
+
+    epochs: dict[SlotId, Epoch]
+    stream: Stream
+    start_tick: Tick
+    end_tick: Tick
+    replicas: tuple[StorageReplica, ...]
+
+
+class PeerHeartbeat(Message, array_like=True):
+    """One datagram for all peers: the sender's report with `sequence` still applies, and `extents` are saved."""
+
+    node: str
+    sequence: int
+    extents: list[GroupExtent]
+    # These peers get a report too, until they answer with ConfirmHeartbeats.
+    unconfirmed_peers: list[str]
+    # The reports from this one on have the same leases and states, and the sender keeps up. Any of them can stand in
+    # for a later one that TCP has yet to retransmit.
+    first_sequence: int
+
+
+class ConfirmHeartbeats(Message):
+    """From a writer that has received a heartbeat, which a firewall might have dropped."""
+
+    node: str
 
 
 class WakePeer(Message):
-    """From a writer with ticks to save to an idle one, which then reports at the flush interval."""
+    """From a writer that needs a peer's reports at the flush interval, and gets them less often."""
+
+    node: str
+
+
+class RepeatProgress(Message):
+    """From a writer that has received partial progress of `slots`, and lacks the reports on which that builds."""
+
+    node: str
+    slots: list[SlotId]
 
 
 class GetPeerReport(Request[PeerReport]):
@@ -134,6 +184,10 @@ class ProgressReceipt(Message):
     can_grant_leases: bool
     # The reported slots whose owner is another process, and is saving them by its own current report.
     served_slots: list[SlotId] = []
+    # False if the report was ignored, because this term lacks the one with its `base_sequence`.
+    has_base: bool = True
+    # The longest `ReportProgress.deferral_s` that this controller asks for.
+    max_deferral_s: float = 0.0
 
 
 class ReportProgress(Request[ProgressReceipt]):
@@ -159,5 +213,11 @@ class ReportProgress(Request[ProgressReceipt]):
     foreign_slots: list[SlotId] = []
     # The cell of the slots. A process that serves several cells sends each of them its own report.
     cell: CellId = FIRST_CELL
+    # If any of `slots` is partial: the latest report that the controller has answered.
+    base_sequence: int | None = None
     # The first tick of the alerts that the process holds apart from its schedule. etcd may not have recorded them yet.
     held_alert_tick: Tick = MAX_TICK
+    # The lowest schedule version that replaces the proposals that the process holds, or 0.
+    proposed_version: int = 0
+    # The process is steady. Unless that changes, its next report follows this much later than the progress interval.
+    deferral_s: float = 0.0

@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 
 from runctl.model.blocks import LogId
 from runctl.model.control import ControlRecord
+from runctl.model.history import HistoryPosition
 from runctl.model.identifiers import Address, CellId, Incarnation
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.schedule import Schedule
@@ -35,6 +36,8 @@ class HighWaterMarks(Struct, frozen=True):
     spec_generation: int = 0
     # The highest epoch of any replica of a declared process. Only agents and run controllers know it.
     replica_epoch: int = 0
+    # Only agents and run controllers know it too.
+    history_position: HistoryPosition = HistoryPosition()
 
 
 def merge_marks(marks: Iterable[HighWaterMarks]) -> HighWaterMarks:
@@ -42,13 +45,19 @@ def merge_marks(marks: Iterable[HighWaterMarks]) -> HighWaterMarks:
 
 
 class MarksReport(Message):
-    """The reply to GetMarks. A daemon also sends it to its controllers when the direct path has raised its marks."""
+    """The reply to GetMarks. A daemon also sends it to its controllers when the direct path has raised its marks.
+
+    The run controller sends it to the agents after each command.
+    """
 
     marks: HighWaterMarks
 
 
 class GetMarks(Request[MarksReport]):
-    """Asks the run controller for the highest marks of all the daemons that it has heard."""
+    """Asks the run controller for the highest marks of all the daemons that it has heard, or an agent for its own."""
+
+    # The highest that the sender has seen. Commands need no controller, so nobody else may have.
+    history_position: HistoryPosition = HistoryPosition()
 
 
 class Register(Message):
@@ -115,6 +124,10 @@ class NodeExit(Message):
 
     node: str
     pid: int
+
+
+class NodeStop(Message):
+    """From a readout process to its cells' controllers: it has been told to terminate, so its exit is no crash."""
 
 
 class StorageReport(Message, kw_only=True):

@@ -63,6 +63,7 @@ class FailureReport(Struct, frozen=True, kw_only=True):
 class ProcessReport(Message):
     """From an agent to the run controller, whenever it changes."""
 
+    is_confidential: ClassVar[bool] = True
     processes: list[ProcessStatus]
     # Each is repeated until `FailuresRecorded` names it.
     failures: list[FailureReport] = []
@@ -141,6 +142,7 @@ class RestartProcess(Request[Done]):
 
 
 class ProcessStatusList(Message):
+    is_confidential: ClassVar[bool] = True
     processes: list[ProcessStatus]
 
 
@@ -154,6 +156,7 @@ class GetReplicas(Request[ProcessStatusList]):
 
 
 class RebootCommandStatus(Message):
+    is_confidential: ClassVar[bool] = True
     # Empty while the command runs, and after it has succeeded.
     failure: str
 
@@ -167,6 +170,7 @@ class RunRebootCommand(Request[RebootCommandStatus]):
 
 
 class OutputPage(Message):
+    is_confidential: ClassVar[bool] = True
     data: bytes
     cursor: str
 

@@ -13,12 +13,14 @@ class ProxyList(Message):
     generation: int
     # By node name.
     addresses: dict[str, Address]
+    # The first of the request's slots, and those that have the same cabling.
+    slots: list[SlotId]
 
 
 class GetProxies(Request[ProxyList]):
     """From a writer whose configuration is outdated to its cell's controller, before it needs a proxy."""
 
-    slot: SlotId
+    slots: list[SlotId]
     node: str
     server: str
 

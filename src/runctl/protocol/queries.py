@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from enum import StrEnum
 from operator import itemgetter
+from typing import ClassVar
 
 from msgspec import Struct
 
@@ -17,6 +18,8 @@ from runctl.protocol.leases import CaptureState
 
 
 class HealthReport(Message, kw_only=True):
+    # A condition can quote the last line of a process's output.
+    is_confidential: ClassVar[bool] = True
     controller_server: str
     term: int
     observed_generation: int
@@ -29,6 +32,7 @@ class HealthReport(Message, kw_only=True):
     min_ring_headroom_s: float | None
     # None while any cell has no current summary.
     stale_write_count: int | None
+    tolerated_rack_loss_count: int | None = None
     followers: list[FollowerStatus] = []
     # For each cell, the server of its active controller, or None if the cell has no current summary.
     cell_controllers: list[str | None] = []
@@ -49,6 +53,7 @@ class SlotStatus(Struct, kw_only=True):
     process: str | None
     pid: int | None
     standby_server: str | None
+    auxiliary_server: str | None = None
     move_count: int
     storage_servers: list[str]
     saved_ticks: dict[Stream, Tick]

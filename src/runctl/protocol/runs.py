@@ -27,6 +27,17 @@ class LookUpAlert(Request[AlertLookup]):
     alert: Alert
 
 
+class AlertRecordList(Message):
+    # For each of the request's alerts, the record of its ID, or None if there is none yet.
+    records: list[AlertRecord | None]
+
+
+class RecordAlerts(Request[AlertRecordList]):
+    """From an API server to the run controller. The reply waits for the next batch, or for a timeout."""
+
+    alerts: list[Alert]
+
+
 class UnrecordedAlerts(Message):
     alerts: list[Alert]
 
@@ -36,8 +47,8 @@ class GetUnrecordedAlerts(Request[UnrecordedAlerts]):
 
 
 class AlertStatusList(Message):
-    # Whether etcd records every reported alert.
-    are_recorded: bool
+    # The reported alerts that etcd is not known to record.
+    unrecorded: list[Alert]
     # The alerts that the agent no longer needs to hold.
     expired: list[Alert]
 

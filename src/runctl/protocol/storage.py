@@ -10,10 +10,12 @@ from msgspec import Struct
 
 from runctl.model.blocks import LogId, LogRange
 from runctl.model.chunks import Chunk
+from runctl.model.gaps import Gap
 from runctl.model.identifiers import Address, Epoch, Incarnation, SlotId, Stream
-from runctl.model.leases import EpochRange
+from runctl.model.leases import EpochRange, Lease
 from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.base import Message, Request
+from runctl.protocol.clock import ClusterTime
 
 
 class Priority(IntEnum):
@@ -72,6 +74,9 @@ class Append(Request[AppendReply]):
     # It has dump data with little headroom. A node writes such appends first, and otherwise the oldest ticks first.
     is_urgent: bool = False
 
+    def list_chunks(self) -> list[Chunk]:
+        return [chunk for entry in self.entries for chunk in entry.chunks]
+
 
 class HeldRange(Struct, frozen=True, array_like=True, gc=False):
     start_tick: Tick
@@ -89,6 +94,8 @@ class LogInventory(Struct, frozen=True, array_like=True):
     damaged: list[TickRange]
     # In a fence's answer: further epochs that have appended held ticks. `held` names only one epoch per tick.
     admitted: dict[Epoch, list[TickRange]] = {}
+    # In a fence's answer: ranges that include every stored gap of `held`.
+    stored_gap_ranges: list[TickRange] = []
 
 
 class FenceEntry(Struct, array_like=True, gc=False):
@@ -107,15 +114,25 @@ class FenceReply(Message):
 
 
 class Fence(Request[FenceReply]):
-    """Fences only accumulate (F2). They last until a restart, after which the boot ID refuses the same epochs."""
+    """Fences only accumulate (F2). A node that restarts has another boot ID, and merges them from its peers."""
 
     entries: list[FenceEntry]
     # A failed disk answers only if this is set, for a node that would otherwise count as empty.
     is_declared_lost: bool = False
 
 
+class BootId(Message):
+    boot_id: Incarnation
+
+
+class GetBootId(Request[BootId]):
+    """The node answers at once, whatever the state of its disk."""
+
+
 class EpochClaim(Struct, array_like=True, gc=False):
     slot: SlotId
+    # As the controller granted it. It reserves `epoch`.
+    lease: Lease
     epoch: Epoch
     # The streams whose inventories the answer has, each with the tick before which it may omit ranges.
     first_ticks: dict[Stream, Tick]
@@ -123,23 +140,29 @@ class EpochClaim(Struct, array_like=True, gc=False):
 
 class ClaimResult(StrEnum):
     GRANTED = "granted"
-    # The node has granted the epoch to another incarnation.
+    # The node has granted this epoch or a later one to another incarnation, or knows of such a grant.
     TAKEN = "taken"
     RETIRED = "retired"
+    # The node has restarted, and has no vote until it has rejoined the lease.
+    REJOINING = "rejoining"
 
 
 class ClaimAnswer(Struct, array_like=True):
     result: ClaimResult
+    # The highest epoch of the lease that the node knows to be granted.
+    granted_epoch: Epoch
     logs: dict[Stream, LogInventory]
 
 
 class ClaimReply(Message):
     boot_id: Incarnation
     answers: list[ClaimAnswer]
+    # The cluster clock as the node last had it from a controller. A reboot takes every other reference from a writer.
+    cluster_time: ClusterTime | None
 
 
 class ClaimEpochs(Request[ClaimReply]):
-    """From a restarted writer, for epochs that its predecessor's leases reserve. A grant lasts for the node's boot."""
+    """From a restarted writer, for epochs that its predecessor's leases reserve."""
 
     incarnation: Incarnation
     claims: list[EpochClaim]
@@ -149,6 +172,9 @@ class LogData(Message):
     # A prefix of the range: verified, consecutive and clipped to it. An empty one says nothing about other nodes.
     chunks: list[Chunk]
 
+    def list_chunks(self) -> list[Chunk]:
+        return self.chunks
+
 
 class ReadLog(Request[LogData]):
     slot: SlotId
@@ -157,6 +183,8 @@ class ReadLog(Request[LogData]):
     end_tick: Tick
     # The reply may exceed this by one chunk.
     max_bytes: int = 4 * 2**20
+    # For the `triggered` stream: return only the header of each cut. `max_bytes` counts the stored size.
+    is_header_only: bool = False
 
 
 class RangeData(Message):
@@ -167,6 +195,17 @@ class RangeData(Message):
 class ReadRanges(Request[RangeData]):
     ranges: list[LogRange]
     max_bytes: int
+
+
+class GapTotals(Message):
+    # For each range, the total of its stored gaps, or nothing.
+    totals: list[list[Gap]]
+
+
+class CountStoredGaps(Request[GapTotals]):
+    """It is refused unless the node holds all of `ranges`."""
+
+    ranges: list[LogRange]
 
 
 class Inventory(Message):
@@ -211,6 +250,8 @@ class StorageSettings(Message):
     trims: list[Trim]
     dump_reserve_bytes: int
     disk_capacity_bytes: int | None
+    cluster_time: ClusterTime | None
+    is_dump_size_unknown: bool = False
 
 
 class GetStorageSettings(Request[StorageSettings]):

@@ -49,6 +49,8 @@ class MemberReport(Message, kw_only=True):
     abandoned_cluster_id: int | None = None
     # If this member bootstrapped the cluster: the nonces of all the members that were empty then.
     bootstrap_nonces: list[str] = []
+    # The servers without etcd that do not answer, while too few others have confirmed the members of a new store.
+    awaited_servers: list[str] = []
     # The newest list of members that the supervisor knows, and the generation of the spec that it is from.
     spec_generation: int = 0
     member_servers: list[ServerSpec] = []
@@ -67,7 +69,7 @@ class GetMemberReport(Request[MemberReport]):
 
 
 class SkipAbsentMembers(Request[Done]):
-    """An operator's decision that the present cold start goes on without the members on `servers`.
+    """An operator's decision that the present cold start goes on without the members and agents on `servers`.
 
     An unelectable member that `servers` names abandons its cluster.
     """

@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping
 
 from runctl.model.control import Alert
 from runctl.model.identifiers import SlotId
-from runctl.model.leases import Lease
+from runctl.model.leases import Lease, WriterRole
 from runctl.node.signals import Broadcast
 from runctl.protocol.windows import CheckEpochs, EpochStatus, SlotEpoch
 from runctl.transport.connection import Connection
@@ -32,12 +32,19 @@ def is_lease_admitted(slot: SlotId, lease: Lease, statuses: Mapping[str, EpochSt
     return len(admitting_racks) >= lease.replica_count
 
 
-async def confirm_leases(
-    leases: Mapping[SlotId, Lease], get_connection: Callable[[str], Connection | None], alert: Alert | None = None
-) -> list[SlotId]:
-    """Return the slots of `leases` that storage admits. Each storage node gets one request.
+def select_leases(leases: Mapping[SlotId, Lease], slots: list[SlotId] | None) -> dict[SlotId, Lease]:
+    """Return the leases of `slots`, or with None those of an owner."""
+    if slots is None:
+        return {slot: lease for slot, lease in leases.items() if lease.role is WriterRole.OWNER}
+    return {slot: leases[slot] for slot in slots if slot in leases}
 
-    It carries `alert`, because a controller can fence `leases` only if it reaches a node that has admitted them.
+
+async def confirm_leases(
+    leases: Mapping[SlotId, Lease], get_connection: Callable[[str], Connection | None], alert: Alert | None
+) -> list[SlotId]:
+    """Return the slots of those `leases` that storage admits. Each storage node gets one request.
+
+    It carries `alert`, because a controller can fence a lease only if it reaches a node that has admitted it.
     """
     epochs_by_node: defaultdict[str, list[SlotEpoch]] = defaultdict(list)
     for slot, lease in leases.items():
@@ -48,8 +55,9 @@ async def confirm_leases(
 
     async def query_node(node: str) -> None:
         if connection := get_connection(node):
+            check = CheckEpochs(epochs_by_node[node], alert)
             with contextlib.suppress(TransportError):
-                statuses[node] = await connection.call(CheckEpochs(epochs_by_node[node], alert), EPOCH_CHECK_TIMEOUT_S)
+                statuses[node] = await connection.call(check, EPOCH_CHECK_TIMEOUT_S)
         pending_nodes.remove(node)
         call_ended.notify()
 

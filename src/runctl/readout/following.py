@@ -20,7 +20,7 @@ from runctl.protocol.following import (
 )
 from runctl.protocol.frontend import ReadRings, RingData
 from runctl.protocol.leases import Assignment
-from runctl.readout.capture import SlotCapture
+from runctl.readout.core.slot import CapturedSlot
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError
 from runctl.transport.network import Network
@@ -33,7 +33,7 @@ RELAY_TIMEOUT_S = 1.0
 
 class FollowerService:
     def __init__(
-        self, frontend_network: Network, clock: ProcessClock, get_captures: Callable[[], Mapping[SlotId, SlotCapture]]
+        self, frontend_network: Network, clock: ProcessClock, get_captures: Callable[[], Mapping[SlotId, CapturedSlot]]
     ) -> None:
         # Relayed reads have their own connections, so that no read for a save queues behind one.
         self._frontend_peers = PeerPool(frontend_network)
@@ -80,8 +80,8 @@ class FollowerService:
             limit_tick = ceil_to_grid(present_tick, self._grid_ticks)
             self._rebuild_ticks = {slot: min(tick, limit_tick) for slot, tick in self._rebuild_ticks.items()}
 
-    def _list_extents(self, capture: SlotCapture, stream: Stream) -> list[Extent]:
-        capture.merge_peer_reports()
+    def _list_extents(self, capture: CapturedSlot, stream: Stream) -> list[Extent]:
+        capture.others.merge_reports()
         return [*self._retained_extents.get((capture.spec.slot, stream), ()), *capture.writers[stream].extents]
 
     def _list_tails(self, _: Connection, request: GetLogTails) -> LogTailList:
@@ -95,12 +95,12 @@ class FollowerService:
             ]
         )
 
-    def _build_tail(self, capture: SlotCapture, stream: Stream, start_tick: Tick) -> LogTail:
+    def _build_tail(self, capture: CapturedSlot, stream: Stream, start_tick: Tick) -> LogTail:
         extents, writer = self._list_extents(capture, stream), capture.writers[stream]
         return LogTail(
             slot=capture.spec.slot,
             stream=stream,
-            peers=list(capture.peers),
+            peers=list(capture.others.precedence),
             extents=[extent for extent in extents if extent.end_tick > start_tick],
             previous_epoch=max((extent.epoch for extent in extents if extent.end_tick <= start_tick), default=Epoch(0)),
             settled_ranges=[*writer.saved_ranges, *list_gap_ranges(writer.losses)],

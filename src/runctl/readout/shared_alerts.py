@@ -9,6 +9,8 @@ from enum import Enum, auto
 
 from runctl.model.control import Alert, ControlRecord
 from runctl.model.ticks import MIN_TICK, Tick
+from runctl.runs.covering import select_covering_alerts
+from runctl.runs.dumps import covers_alert
 
 
 class AlertState(Enum):
@@ -25,10 +27,15 @@ class SharedAlerts:
         self._oldest_tick = MIN_TICK
 
     def add_alerts(self, alerts: Iterable[Alert]) -> list[Alert]:
-        """Return those of `alerts` that are new and must be captured."""
+        """Return those of `alerts` that are new and must be captured. Those that others cover are dropped."""
         new_alerts = [alert for alert in alerts if alert not in self._states and not self._is_expired(alert)]
+        if not new_alerts:
+            return []
         self._states |= {alert: self._derive_state(alert, AlertState.UNRECORDED) for alert in new_alerts}
-        return [alert for alert in new_alerts if self._states[alert] is not AlertState.ENDED]
+        covering_alerts = select_covering_alerts(self.list_alerts())
+        for alert in set(self.list_alerts()).difference(covering_alerts):
+            del self._states[alert]
+        return [alert for alert in new_alerts if alert in covering_alerts]
 
     def list_alerts(self) -> list[Alert]:
         return [alert for alert, state in self._states.items() if state is not AlertState.ENDED]
@@ -47,7 +54,9 @@ class SharedAlerts:
         return (alert.accepted_tick if alert.is_provisional else alert.stop_tick) < self._oldest_tick
 
     def _derive_state(self, alert: Alert, state: AlertState) -> AlertState:
-        dumps = [dump for dump in self._control.dumps.values() if any(other.key == alert.key for other in dump.alerts)]
-        if any(not dump.cancelled_by for dump in dumps):
+        """A dump lists only its first alerts, so its ticks decide."""
+        dumps = [dump for dump in self._control.dumps.values() if dump.is_drill == alert.is_drill]
+        if any(not dump.cancelled_by and covers_alert(dump, alert) for dump in dumps):
             return AlertState.RECORDED
-        return AlertState.ENDED if dumps or state is AlertState.RECORDED else state
+        is_cancelled = any(dump.cancelled_by and other.key == alert.key for dump in dumps for other in dump.alerts)
+        return AlertState.ENDED if is_cancelled or state is AlertState.RECORDED else state

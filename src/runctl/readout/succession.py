@@ -2,8 +2,9 @@
 
 Invariant: at most one incarnation appends under each epoch (P2). A lease reserves some epochs after its own, and a
 successor uses one only after a majority of the nodeset has granted it to this incarnation. A node grants an epoch to
-one incarnation, and a restarted node has another boot ID and no vote. Two majorities share a node, so this holds
-whatever the writer's own disk says.
+one incarnation, and two majorities share a node. A restarted node votes only after it has merged its peers' grants.
+It may have merged them while a claim was under way, so the same boots must grant the epoch in two consecutive rounds.
+The voters also pass on the cluster clock.
 
 To the controller and to a fence, the reserved epochs are a part of the lease. They have its nodeset and are retired
 with it. The lease's writer has exited, so the next working controller retires it, and the fence finds their data (F6).
@@ -16,13 +17,15 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from runctl.frontend.clock import ProcessClock, get_monotonic_time
+from runctl.log.rejoin import find_node_lease, is_majority
 from runctl.model.extents import StorageReplica
-from runctl.model.identifiers import Address, Epoch, SlotId, Stream
+from runctl.model.identifiers import Address, Epoch, Incarnation, SlotId, Stream
 from runctl.model.leases import Lease, Writer
 from runctl.model.ticks import MAX_TICK, MIN_TICK, TickRange, intersect_ranges, merge_ranges
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.leases import AssignedSlot, Assignment
-from runctl.protocol.storage import ClaimAnswer, ClaimEpochs, ClaimReply, ClaimResult, EpochClaim, LogInventory
+from runctl.protocol.storage import ClaimAnswer, ClaimEpochs, ClaimResult, EpochClaim, LogInventory
 from runctl.transport.errors import TransportError
 from runctl.transport.network import Network
 from runctl.transport.peers import PeerPool
@@ -61,50 +64,56 @@ class InheritedLease:
         self.is_granted = False
         self._slot = slot
         self._is_retired = False
-        self._restarted_replicas: set[StorageReplica] = set()
-        # The answers for `epoch`, until it is granted.
+        # The present round's answers, each under the boot that gave it.
         self._answers: dict[StorageReplica, ClaimAnswer] = {}
+        # The boots that granted `epoch` in the previous round.
+        self._previous_grants: set[StorageReplica] = set()
         self._saved_ranges: dict[Stream, list[TickRange]] = {}
         self._stored_ranges: dict[Stream, list[TickRange]] = {}
 
     @property
     def has_ended(self) -> bool:
-        """Whether the lease is retired, or this incarnation can never get one of its epochs."""
-        voter_count = len(self.lease.nodeset) - len(self._restarted_replicas)
-        has_quorum = voter_count >= self.lease.replica_count if self.is_granted else self._is_majority(voter_count)
-        return self._is_retired or self.epoch not in self.lease.epochs or not has_quorum
+        """Whether the lease is retired, or has no epoch left."""
+        return self._is_retired or self.epoch not in self.lease.epochs
 
     @property
     def is_decidable(self) -> bool:
-        return self.is_granted or self.has_ended or self._is_majority(len(self._answers))
+        voters = [
+            replica.node for replica, answer in self._answers.items() if answer.result is not ClaimResult.REJOINING
+        ]
+        return self.is_granted or self.has_ended or is_majority(self.lease, voters)
 
     def build_claim(self) -> EpochClaim:
         """A granted claim is repeated, because nothing else tells an idle writer that its lease is retired."""
-        return EpochClaim(self._slot.spec.slot, self.epoch, {} if self.is_granted else self._slot.first_ticks)
+        first_ticks = {} if self.is_granted else self._slot.first_ticks
+        return EpochClaim(self._slot.spec.slot, self.lease, self.epoch, first_ticks)
 
-    def record_answer(self, replica: StorageReplica, reply: ClaimReply, answer: ClaimAnswer) -> None:
-        """`answer` is the part of `reply` for the latest `build_claim`."""
+    def record_answer(self, replica: StorageReplica, boot_id: Incarnation, answer: ClaimAnswer) -> None:
+        """`answer` is the reply of `replica`'s node to the latest `build_claim`."""
         if answer.result is ClaimResult.RETIRED:
             self._is_retired = True
-        elif reply.boot_id != replica.boot_id:
-            self._restarted_replicas.add(replica)
         elif not self.is_granted:
-            self._answers[replica] = answer
+            self._answers[replace(replica, boot_id=boot_id)] = answer
 
-    def decide_claim(self) -> None:
-        """Accept `epoch` if a majority has granted it, or go on to the next if another incarnation may have used it."""
-        answers = self._answers
-        granted_count = sum(answer.result is ClaimResult.GRANTED for answer in answers.values())
-        if self._is_majority(granted_count):
-            self.is_granted, self._answers = True, {}
+    def decide_claim(self) -> bool:
+        """End a round, and return whether the next should follow at once."""
+        answers, previous_grants = self._answers, self._previous_grants
+        grants = {replica for replica, answer in answers.items() if answer.result is ClaimResult.GRANTED}
+        self._answers, self._previous_grants = {}, grants
+        if self._is_majority(grants & previous_grants):
+            self.is_granted = True
             for stream in self._slot.first_ticks:
                 logs = {replica: answer.logs[stream] for replica, answer in answers.items() if answer.logs}
                 self._saved_ranges[stream] = list_replicated_ranges(logs, self.lease.replica_count)
                 self._stored_ranges[stream] = merge_ranges(
                     [(held.start_tick, held.end_tick) for log in logs.values() for held in log.held]
                 )
-        elif granted_count < len(answers):
-            self.epoch, self._answers = Epoch(self.epoch + 1), {}
+            return False
+        if self._is_majority(grants):
+            return not self._is_majority(previous_grants)
+        if taken_epochs := [answer.granted_epoch for answer in answers.values() if answer.result is ClaimResult.TAKEN]:
+            self.epoch, self._previous_grants = Epoch(max(taken_epochs) + 1), set()
+        return bool(taken_epochs)
 
     def build_slot(self, slot: AssignedSlot, writer: Writer) -> AssignedSlot:
         """Return `slot` with the granted epoch as the lease of `writer`, and with what storage knows to be saved."""
@@ -118,17 +127,18 @@ class InheritedLease:
             stored_ranges=self._stored_ranges,
         )
 
-    def _is_majority(self, node_count: int) -> bool:
-        return 2 * node_count > len(self.lease.nodeset)
+    def _is_majority(self, replicas: Iterable[StorageReplica]) -> bool:
+        return is_majority(self.lease, [replica.node for replica in replicas])
 
 
 class LeaseSuccession:
     """Call `run` in a task."""
 
-    def __init__(self, writer: Writer, network: Network, on_change: Callable[[], None]) -> None:
+    def __init__(self, writer: Writer, network: Network, clock: ProcessClock, on_change: Callable[[], None]) -> None:
         """`on_change` is called when an inherited lease has been granted an epoch, or has ended."""
         self._writer = writer
         self._peers = PeerPool(network)
+        self._clock = clock
         self._on_change = on_change
         self._addresses: Mapping[str, Address] = {}
         self._inherited: dict[SlotId, InheritedLease] = {}
@@ -147,8 +157,7 @@ class LeaseSuccession:
         previous, self._inherited, self._addresses = self._inherited, {}, assignment.addresses
         slots = []
         for slot in assignment.slots:
-            leases = (lease for lease in slot.leases if lease.writer and lease.writer.node == self._writer.node)
-            if (lease := next(leases, None)) is None:
+            if (lease := find_node_lease(slot, self._writer.node)) is None:
                 continue
             if lease.writer == self._writer:
                 slots.append(slot)
@@ -175,8 +184,8 @@ class LeaseSuccession:
         return [inherited for inherited in self._inherited.values() if not inherited.has_ended]
 
     async def _claim_epochs(self, leases: Sequence[InheritedLease]) -> bool:
-        """Send each storage node of `leases` one request. Return whether a lease has gone on to its next epoch."""
-        epochs, grants = [inherited.epoch for inherited in leases], [inherited.is_granted for inherited in leases]
+        """Send each storage node of `leases` one request. Return whether another round should follow at once."""
+        grants = [inherited.is_granted for inherited in leases]
         votes_by_node: defaultdict[str, list[tuple[InheritedLease, StorageReplica]]] = defaultdict(list)
         for inherited in leases:
             for replica in inherited.lease.nodeset:
@@ -194,20 +203,22 @@ class LeaseSuccession:
             await call_ended.wait_until(lambda: not pending_nodes or _are_decidable(leases))
             for task in tasks:
                 task.cancel()
-        for inherited in leases:
-            inherited.decide_claim()
+        repetitions = [inherited.decide_claim() for inherited in leases]
         if grants != [inherited.is_granted for inherited in leases] or any(lease.has_ended for lease in leases):
             self._on_change()
-        return epochs != [inherited.epoch for inherited in leases]
+        return any(repetitions)
 
     async def _collect_answers(self, node: str, votes: Sequence[tuple[InheritedLease, StorageReplica]]) -> None:
         if node not in self._addresses:
             return
         request = ClaimEpochs(self._writer.incarnation, [inherited.build_claim() for inherited, _ in votes])
         with contextlib.suppress(TransportError):
+            request_time = get_monotonic_time()
             reply = await self._peers.call(self._addresses[node], request, CLAIM_TIMEOUT_S)
+            if reply.cluster_time and self._clock.state.needs_reference(request_time):
+                self._clock.add_reference(reply.cluster_time, request_time)
             for (inherited, replica), answer in zip(votes, reply.answers, strict=True):
-                inherited.record_answer(replica, reply, answer)
+                inherited.record_answer(replica, reply.boot_id, answer)
 
 
 def _are_decidable(leases: Iterable[InheritedLease]) -> bool:

@@ -6,6 +6,8 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+from runctl.log.batches import Batch
+
 TRACE_DIRECTORY_VARIABLE = "RUNCTL_SAVE_TRACE_DIRECTORY"
 TRACE_SUFFIX = ".saves"
 SAVE_RECORD = struct.Struct("<dIIQQQ")
@@ -27,7 +29,13 @@ class SaveTrace:
 
     def __init__(self, name: str) -> None:
         directory = os.environ.get(TRACE_DIRECTORY_VARIABLE)
-        self._file = Path(directory, name + TRACE_SUFFIX).open("ab", buffering=0) if directory else None  # noqa: SIM115
+        self._file = Path(directory, name + TRACE_SUFFIX).open("ab") if directory else None  # noqa: SIM115
+
+    def record_batch(self, batch: Batch) -> None:
+        for part in batch.parts:
+            self.record_save(part.writer.slot, part.writer.stream.code, part.lease.epoch, *batch.tick_range)
+        if self._file:
+            self._file.flush()
 
     def record_save(self, slot: int, stream_code: int, epoch: int, start_tick: int, end_tick: int) -> None:
         if self._file:

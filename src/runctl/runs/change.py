@@ -66,6 +66,11 @@ class ControlChange:
         self.update_control(last_tick=tick)
         return tick
 
+    def record_command_tick(self) -> None:
+        """Call this after an operator's command, so that a recovery can tell that it followed another history."""
+        if self.present_tick and _select_remembered_state(self.control) != _select_remembered_state(self.original):
+            self.update_control(last_command_tick=max(self.control.last_command_tick, self.present_tick))
+
     def rewind_transitions(self) -> None:
         """Move the transitions that a step back of the clock has left in the future to the present.
 
@@ -163,7 +168,7 @@ class ControlChange:
             dumps={number: dump for number, dump in self.control.dumps.items() if not dump.is_settled},
             exclusions=tuple(exclusion for exclusion in self.control.exclusions if exclusion.stop_tick > horizon_tick),
         )
-        if derive_schedule(control) != derive_schedule(self.original):
+        if _select_remembered_state(control) != _select_remembered_state(self.original):
             return replace(control, schedule_version=control.schedule_version + 1)
         return control
 
@@ -183,9 +188,24 @@ class ControlChange:
         return Transaction({CONTROL.build_key(): control_revision, **spec_compares}, puts)
 
 
+def _select_remembered_state(control: ControlRecord) -> object:
+    """Return what decides which ticks are captured, now or later. Each change of it gets a new `schedule_version`.
+
+    Every writer and agent is sent each version, and a recovery writes the highest one back. The steps of a transition
+    are left out, because a controller repeats them.
+    """
+    return (
+        derive_schedule(control),
+        control.muted_sources,
+        control.deferred_exclusions,
+        {name: (item.queue, item.is_start_pending) for name, item in control.partitions.items() if item.queue},
+        {number: run.deferred_action for number, run in control.runs.items() if run.deferred_action},
+    )
+
+
 def _affects_record(exclusion: Exclusion, record: CaptureRecord) -> bool:
     return (
         (exclusion.applies_to_dumps or isinstance(record, RunRecord))
-        and max(exclusion.start_tick, record.start_tick) < min(exclusion.stop_tick, record.stop_tick)
+        and max(exclusion.start_tick, record.start_tick) < min(exclusion.stop_tick, record.capture_end_tick)
         and any(not exclusion.slots.isdisjoint(get_group_slots(group)) for group in record.slot_groups)
     )

@@ -1,12 +1,13 @@
 """Alerts, and the dumps that they start or extend. Nothing here shortens a dump that is not a drill."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from msgspec.structs import astuple, replace
 
 from runctl.model.control import Alert, AlertRecord, ControlRecord, DumpRecord
 from runctl.model.formatting import format_tick
+from runctl.model.health import format_names
 from runctl.model.identifiers import DumpNumber, SlotId
 from runctl.model.schedule import MAX_TRIGGER_AGE_S, list_timely_ranges
 from runctl.model.spec import ClusterSpec
@@ -20,6 +21,8 @@ MAX_LISTED_ALERT_COUNT = 20
 MAX_TRANSIT_S = 0.5
 # How far one API server's estimate of the detector time may be behind another's.
 MAX_CLOCK_LAG_S = 0.05
+# Twice the time that an API server can wait for etcd before it admits an alert.
+EXPIRING_HEADROOM_S = 1.0
 
 
 def build_alert(
@@ -57,14 +60,48 @@ def renew_acceptance(spec: ClusterSpec, alert: Alert, accepted_tick: Tick) -> Al
     return replace(renewed, delay_ticks=delay_ticks, request_id=alert.request_id, is_provisional=alert.is_provisional)
 
 
+def build_expiring_alert(spec: ClusterSpec, alert: Alert) -> Alert | None:
+    """Return a provisional alert for the ticks of `alert` that leave the ring within EXPIRING_HEADROOM_S, if any."""
+    safe_tick = alert.accepted_tick - to_ticks(max(0.0, spec.ring_depth_s - EXPIRING_HEADROOM_S))
+    stop_tick = min(ceil_to_grid(safe_tick, spec.grid_ticks), alert.stop_tick)
+    return replace(alert, stop_tick=stop_tick, is_provisional=True) if alert.start_tick < stop_tick else None
+
+
 def sort_acceptances(alerts: Iterable[Alert]) -> list[Alert]:
     """Return `alerts` in the order of recording, which is the same in every process."""
     return sorted(alerts, key=lambda alert: (alert.is_provisional, alert.accepted_tick, astuple(alert)))
 
 
+def move_bridges_first(control: ControlRecord, alerts: Sequence[Alert]) -> list[Alert]:
+    """Put those of `alerts` first that connect an open dump with earlier ones, which would else start another dump."""
+    bridges = []
+    for dump in control.dumps.values():
+        if dump.is_closed or dump.cancelled_by:
+            continue
+        candidates = [alert for alert in alerts if alert.is_drill == dump.is_drill and not alert.is_provisional]
+        start_tick = dump.start_tick
+        while overlapping := [alert for alert in candidates if alert.start_tick < start_tick < alert.stop_tick]:
+            bridges.append(min(overlapping, key=lambda alert: alert.start_tick))
+            start_tick = bridges[-1].start_tick
+    return list(dict.fromkeys([*bridges, *alerts]))
+
+
+def follows_open_dump(control: ControlRecord, alert: Alert) -> bool:
+    """Return whether `alert` begins after an open dump, to which alerts that only the agents hold may connect it."""
+    return any(
+        dump.is_drill == alert.is_drill and dump.stop_tick <= alert.start_tick
+        for dump in control.dumps.values()
+        if not (dump.is_closed or dump.cancelled_by)
+    )
+
+
 def is_duplicate(alert: Alert, recorded: Alert) -> bool:
     """A window that a client may have been given is a duplicate only if the `recorded` acceptance covers it."""
     return alert.is_provisional or (recorded.start_tick <= alert.start_tick and alert.stop_tick <= recorded.stop_tick)
+
+
+def covers_alert(dump: DumpRecord, alert: Alert) -> bool:
+    return dump.is_drill == alert.is_drill and dump.start_tick <= alert.start_tick and alert.stop_tick <= dump.stop_tick
 
 
 def collect_required_slots(spec: ClusterSpec, control: ControlRecord, alert: Alert) -> set[SlotId]:
@@ -131,6 +168,21 @@ def close_dump(change: ControlChange, number: DumpNumber, is_settled: bool) -> N
         suffix = "" if is_settled else f" with pending ticks; `runctl get gaps --dump {number}` lists them"
         kind = "dump_settled" if dump.is_closed else "dump_ended"
         change.add_event(kind, f"dump {number} has ended{suffix}", dump_number=number)
+
+
+def warn_of_unchecked_servers(change: ControlChange, servers: Sequence[str]) -> list[str]:
+    """Log and return a warning if `change` ends a run's capture now, although a dump may be in progress."""
+    warnings = []
+    for number, old in change.original.runs.items():
+        new = change.control.runs[number]
+        is_rollover = change.control.get_partition(new.partition).run_number != number
+        if not is_rollover and (new.stop_tick < old.stop_tick or len(new.pauses) > len(old.pauses)):
+            warnings.append(
+                f"the agents of {format_names(servers)} did not answer; if only they hold an alert, run {number} has "
+                "not waited for its dump, which is still captured"
+            )
+            change.add_event("alerts_unchecked", warnings[-1], run_number=number, servers=tuple(servers))
+    return warnings
 
 
 def mute_source(change: ControlChange, source: str, reason: str) -> None:

@@ -44,7 +44,8 @@ def apply_spec_change(change: ControlChange, old_spec: ClusterSpec, saved_ticks:
         if (old := old_slots.get(slot)) and (old.module, set(old.streams)) != (new.module, set(new.streams))
     )
     if altered:
-        _check_slots_idle(change, altered)
+        is_first_type = change.spec.trigger_types and not old_spec.trigger_types
+        _check_slots_idle(change, altered, "add trigger_types, and so the trigger streams" if is_first_type else "")
     _record_generation(change)
 
 
@@ -64,7 +65,9 @@ def _check_first_partition(change: ControlChange, old_spec: ClusterSpec) -> None
 
 
 def _check_queued_types(change: ControlChange) -> None:
-    for name, partition in change.control.partitions.items() if change.spec.run_types else ():
+    if not change.spec.run_types:
+        return
+    for name, partition in change.control.partitions.items():
         if undeclared := {run.run_type for run in partition.queue} - change.spec.run_types_by_name.keys():
             raise RefusedError(
                 f"the queue of partition {name} has runs of type {', '.join(sorted(undeclared))}, which run_types "
@@ -176,7 +179,7 @@ def _collect_moved_slots(change: ControlChange, added_slots: frozenset[SlotId]) 
     return frozenset(moved)
 
 
-def _check_slots_idle(change: ControlChange, slots: frozenset[SlotId]) -> None:
+def _check_slots_idle(change: ControlChange, slots: frozenset[SlotId], action: str = "") -> None:
     """Refuse a change of module or streams while a record covers the old or the new module of `slots`."""
     new_modules = {change.spec.slots_by_id[slot].module for slot in slots}
     new_partitions = {
@@ -187,6 +190,6 @@ def _check_slots_idle(change: ControlChange, slots: frozenset[SlotId]) -> None:
         is_target = not isinstance(record, RunRecord) or record.partition in new_partitions
         if is_target or slots.intersection(list_record_slots(record)):
             raise RefusedError(
-                f"cannot change the module or streams of slots {format_slots(slots)} during "
+                f"cannot {action or 'change the module or streams'} of slots {format_slots(slots)} during "
                 f"{'run' if is_run else 'dump'} {record.number}; apply again when it has ended with no pending ticks"
             )

@@ -479,6 +479,7 @@ def _open_run(
         start_tick=start_tick,
         slot_groups=build_slot_groups(slot for slot in spec.slots if slot.module in modules),
         pretrigger_ticks=ceil_to_grid(to_ticks(spec.dump.pretrigger_s), spec.grid_ticks) + spec.grid_ticks,
+        trigger_tail_ticks=ceil_to_grid(to_ticks(spec.ring_depth_s), spec.grid_ticks) if spec.trigger_types else 0,
         config_generation=spec.generation,
         software_version=__version__,
     )

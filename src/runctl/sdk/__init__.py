@@ -4,6 +4,7 @@ from runctl.sdk.addresses import follow_addresses, get_listen_address, resolve_p
 from runctl.sdk.dumps import Dump, follow_dumps
 from runctl.sdk.fragments import follow_slot, follow_slots
 from runctl.sdk.hooks import Replica, Run, RunStateHooks, follow_run_state, get_replica
+from runctl.sdk.triggers import send_triggers, send_triggers_async
 
 __all__ = [
     "Dump",
@@ -18,4 +19,6 @@ __all__ = [
     "get_listen_address",
     "get_replica",
     "resolve_process",
+    "send_triggers",
+    "send_triggers_async",
 ]

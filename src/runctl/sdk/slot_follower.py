@@ -14,10 +14,10 @@ from runctl.api.errors import OutcomeUnknownError, UnavailableError
 from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, FollowRequest
 from runctl.client.replicas import ReplicaMethods
 from runctl.model.blocks import Block, SavedFragment, iterate_records, raise_epochs
-from runctl.model.followers import EMPTY_STATE, UnreadRanges, merge_slot_epochs
-from runctl.model.gaps import Gap
+from runctl.model.followers import EMPTY_STATE, UnreadRanges, clip_unread, merge_slot_epochs
+from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, StreamName
-from runctl.model.ticks import subtract_ranges
+from runctl.model.ticks import MIN_TICK, subtract_ranges
 from runctl.sdk.clock_steps import ClockStepTracker
 from runctl.sdk.follower_state import decode_state, encode_state
 
@@ -72,7 +72,11 @@ class SlotFollower:
         self._data_client = copy.copy(client)
         self._unread = checkpoint.unread
         self._epochs = checkpoint.epochs
+        self._end_ticks = checkpoint.end_ticks
+        self._unknown_gaps = _build_unknown_gaps(checkpoint)
         self._clock_steps = ClockStepTracker(time.monotonic())
+        self._clock_steps.restore_rewinds(checkpoint.rewinds, _measure_wall_offset())
+        self._clock_steps.set_first_start(checkpoint.first_start, time.monotonic())
         self.state: dict[Any, Any] = decode_state(checkpoint.state)
 
     @property
@@ -87,13 +91,17 @@ class SlotFollower:
             if self._save and self._save.done():
                 self._adopt_checkpoint(self._save.result())
                 self._save = None
+            if self._unknown_gaps:
+                batch, self._unknown_gaps = self._unknown_gaps, {}
+                yield batch
             # This runs after every batch, so that a state that cannot be stored fails at the batch that caused it.
             encoded_state = encode_state(self.state)
             if self._save is None and (elapsed_s := time.monotonic() - save_time) >= interval_s:
                 interval_s = RECOVERY_CHECKPOINT_INTERVAL_S if elapsed_s > MIN_STALL_S else CHECKPOINT_INTERVAL_S
                 self._reported_unread, self._released_unread = self._released_unread | self._unread, {}
                 update = {"unread": self._reported_unread, "epochs": dict(self._epochs), "state": encoded_state}
-                request = self._request.model_copy(update=update)
+                rewinds = self._clock_steps.list_rewinds(_measure_wall_offset())
+                request = self._request.model_copy(update=update | {"rewinds": rewinds})
                 self._save, save_time = self._start_save(request), time.monotonic()
             has_backlog = sum(block.size_bytes for block in blocks) >= _BACKLOG_BATCH_BYTES
             try:
@@ -141,7 +149,15 @@ class SlotFollower:
     def _adopt_checkpoint(self, checkpoint: CheckpointInfo) -> None:
         """Take the share of the slots that `checkpoint` lists, such that `state` still reflects each record once."""
         self._epochs = merge_slot_epochs(checkpoint.unread, [self._epochs, checkpoint.epochs])
+        self._end_ticks = checkpoint.end_ticks
+        self._unknown_gaps = _build_unknown_gaps(checkpoint)
         start, self._provisional_start = self._provisional_start, None
+        # Only for a slot that this follower has not read is the checkpoint's rewind the newer one.
+        rewinds = {
+            slot: rewind for slot, rewind in checkpoint.rewinds.items() if start is not None or slot not in self._unread
+        }
+        self._clock_steps.restore_rewinds(rewinds, _measure_wall_offset())
+        self._clock_steps.set_first_start(checkpoint.first_start, time.monotonic())
         if start is None:
             # A slot that has not advanced since the request takes the reply's position, which may be a corrected one.
             advanced = {
@@ -162,10 +178,21 @@ class SlotFollower:
             self.state.update(decode_state(checkpoint.state))
 
     def _read_blocks(self, wait_s: float) -> list[Block]:
-        stream, live = self._request.stream, self._request.live
+        stream, live, unread = self._request.stream, self._request.live, clip_unread(self._unread, self._end_ticks)
+        # Epoch 0 asks for the writers' epochs, which `_consume_blocks` raises.
         return self._data_client.read_unread_ranges(
-            FollowRequest(stream=stream, live=live, unread=self._unread, wait_s=wait_s)
+            FollowRequest(stream=stream, live=live, unread=unread, epochs=dict.fromkeys(unread, 0), wait_s=wait_s)
         )
+
+
+def _build_unknown_gaps(checkpoint: CheckpointInfo) -> Batch:
+    return {
+        slot: [Gap(MIN_TICK, checkpoint.unread[slot][0][0], GapReason.UNKNOWN)] for slot in checkpoint.unknown_slots
+    }
+
+
+def _measure_wall_offset() -> float:
+    return time.time() - time.monotonic()
 
 
 def _retry_until_available(send_request: Callable[[], CheckpointInfo]) -> CheckpointInfo:

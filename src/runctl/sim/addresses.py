@@ -41,7 +41,14 @@ def assign_addresses(document: Document, subnet: IPv4Network) -> Document:
                 server[key] = next(free_hosts)
             server_hosts.add(server[key])
     replacements: dict[str, str] = {}
+    hosts_by_name = {str(server["name"]): server["host"] for server in servers}
     for frontend, (host, _, port) in zip(frontends, frontend_addresses, strict=True):
+        if frontend.get("command") or frontend.get("udp"):
+            # A simulated server has no interface for the detector.
+            frontend["address"] = f"{hosts_by_name[str(frontend['server'])]}:{port}"
+            for udp_port in frontend.get("udp", ()):
+                udp_port.pop("host", None)
+            continue
         if host not in replacements:
             replacements[host] = host if is_host_usable(host, subnet) and host not in server_hosts else next(free_hosts)
         frontend["address"] = f"{replacements[host]}:{port}"

@@ -57,6 +57,8 @@ class ClusterLayout:
         self.config_path = self.simulator_directory / "cluster.yaml"
         self.spec_path = self.simulator_directory / "spec.json"
         self.record_path = self.simulator_directory / "record.json"
+        # An empty file that exists if the storage nodes have checksum disks.
+        self.checksum_disks_path = self.simulator_directory / "checksum-disks"
         self.control_socket_path = self.simulator_directory / "control.sock"
         self.supervisor_log_path = self.simulator_directory / "supervisor.log"
         self.logs_directory = self.simulator_directory / "logs"

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from runctl.etcd.binary import resolve_etcd_binary
+from runctl.etcd_supervisor.binary import resolve_etcd_binary
 from runctl.sim.errors import SimulationError
 from runctl.sim.layout import ClusterLayout, ClusterRecord
 from runctl.sim.processes import (

@@ -18,6 +18,11 @@ FRONTEND_PORT = 7300
 CONTROLLER_COUNT = 3
 SERVERS_PER_SURFACE_RACK = 10
 PRODUCTION_DISK_COUNT = 12
+REAL_RAW_BYTES_PER_S = 1_700_000_000
+REAL_SLOT_COUNT = 6
+REAL_RATE_RACK_COUNT = 4
+SLOW_SLOTS_PER_PROCESS = 2
+SLOW_REDUCED_BYTES_PER_S = 100_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,6 +40,11 @@ class Profile:
     # The real detector's hardware: a process per slot, many disks, a data network, servers of its own for the control
     # plane, and each front-end cabled to one server per rack.
     has_production_hardware: bool = False
+    disk_count: int = PRODUCTION_DISK_COUNT
+    # None means one process per slot of `slot_capacity`.
+    readout_process_count: int | None = None
+    # If positive, the first slot of each front-end has this steady raw rate, and no slot bursts.
+    fast_bytes_per_s: int = 0
     etcd_member_count: int = 3
     archiver_count: int
     # The payload of all reduced streams together.
@@ -45,6 +55,26 @@ class Profile:
     flush_interval_s: float | None = None
     grid_s: float | None = None
     seed: int = 1
+
+
+def define_real_rate_profile(fast_slot_count: int, fast_bytes_per_s: int) -> Profile:
+    """Each rack has one server that can take all fast slots, with a readout process and a disk for each."""
+    slow_slot_count = REAL_RATE_RACK_COUNT * fast_slot_count * SLOW_SLOTS_PER_PROCESS
+    return Profile(
+        name="real-rate",
+        rack_sizes=(1,) * REAL_RATE_RACK_COUNT,
+        surface_server_count=0,
+        slot_capacity=fast_slot_count * (SLOW_SLOTS_PER_PROCESS + 3),
+        slot_count=fast_slot_count + slow_slot_count,
+        frontends_per_module=fast_slot_count,
+        has_production_hardware=True,
+        disk_count=fast_slot_count,
+        readout_process_count=fast_slot_count,
+        fast_bytes_per_s=fast_bytes_per_s,
+        # An archiver would write the payloads that the checksum disks omit.
+        archiver_count=0,
+        run_bytes_per_s=(fast_slot_count + slow_slot_count) * SLOW_REDUCED_BYTES_PER_S,
+    )
 
 
 PROFILES = {
@@ -105,6 +135,19 @@ PROFILES = {
             archiver_count=30,
             run_bytes_per_s=5e6,
         ),
+        # The cheapest cluster that survives any two racks, etcd's quorum included.
+        Profile(
+            name="six-racks",
+            rack_sizes=(2,) * 6,
+            surface_server_count=2,
+            slot_capacity=4,
+            slot_count=24,
+            module_count=2,
+            storage_nodes_per_rack=1,
+            etcd_member_count=5,
+            archiver_count=2,
+            run_bytes_per_s=0.5e6,
+        ),
         # The cheapest cluster that has two cells. Each gets one module, and one server of each rack.
         Profile(
             name="two-cells",
@@ -129,6 +172,7 @@ PROFILES = {
             archiver_count=0,
             run_bytes_per_s=0.5e6,
         ),
+        define_real_rate_profile(REAL_SLOT_COUNT, REAL_RAW_BYTES_PER_S),
     )
 }
 
@@ -143,12 +187,8 @@ def build_profile(profile: str | Profile, overrides: Mapping[str, Any] | None = 
     """Return the configuration of `profile`. `overrides` maps dotted keys, such as "dump.duration_s", to values."""
     if isinstance(profile, str):
         profile = get_profile(profile)
-    busy_count = max(1, round(BUSY_SLOT_FRACTION * profile.slot_count))
-    busy_slots = set(random.Random(profile.seed).sample(range(profile.slot_count), busy_count))
-    typical_rate = round(profile.run_bytes_per_s / (profile.slot_count + (BUSY_RATE_FACTOR - 1) * busy_count))
-    burst = {"factor": 3, "duration_s": 0.5, "interval_s": 5}
-    busy_rates = _build_rates(BUSY_RATE_FACTOR * typical_rate)
-    modules = _build_modules(profile, busy_slots, typical_rate)
+    busy_class, busy_slots, typical_rate = _plan_traffic(profile)
+    modules = _build_modules(profile, busy_slots, busy_class, typical_rate)
     build_racks = _build_production_racks if profile.has_production_hardware else _build_underground_racks
     sites = {"underground": build_racks(profile), "surface": _build_surface_racks(profile)}
     document = {
@@ -165,12 +205,26 @@ def build_profile(profile: str | Profile, overrides: Mapping[str, Any] | None = 
         "simulation": {
             "seed": profile.seed,
             "traffic_classes": [
-                {"name": "busy", "slots": format_slots(busy_slots), **busy_rates, "burst": burst},
+                {"name": "busy", "slots": format_slots(busy_slots), **busy_class},
                 {"name": "typical", **_build_rates(typical_rate)},
             ],
+            **({"checksum_disks": True} if profile.fast_bytes_per_s else {}),
         },
     }
     return apply_overrides(document, overrides or {})
+
+
+def _plan_traffic(profile: Profile) -> tuple[Document, set[int], int]:
+    """Return the busy slots' traffic, those slots, and the reduced rate of each other slot."""
+    if profile.fast_bytes_per_s:
+        typical_rate = round(profile.run_bytes_per_s / profile.slot_count)
+        busy_slots = set(range(0, profile.slot_count, profile.slot_count // profile.frontends_per_module))
+        return _build_rates(typical_rate) | {"raw_bytes_per_s": profile.fast_bytes_per_s}, busy_slots, typical_rate
+    busy_count = max(1, round(BUSY_SLOT_FRACTION * profile.slot_count))
+    busy_slots = set(random.Random(profile.seed).sample(range(profile.slot_count), busy_count))
+    typical_rate = round(profile.run_bytes_per_s / (profile.slot_count + (BUSY_RATE_FACTOR - 1) * busy_count))
+    burst = {"factor": 3, "duration_s": 0.5, "interval_s": 5}
+    return _build_rates(BUSY_RATE_FACTOR * typical_rate) | {"burst": burst}, busy_slots, typical_rate
 
 
 def _build_rates(reduced_bytes_per_s: int) -> Document:
@@ -214,9 +268,9 @@ def _build_production_racks(profile: Profile) -> list[Document]:
                 "host": f"10.1.{rack_number}.{number}",
                 "data_host": f"10.101.{rack_number}.{number}",
                 "slot_capacity": profile.slot_capacity,
-                "readout_process_count": profile.slot_capacity,
+                "readout_process_count": profile.readout_process_count or profile.slot_capacity,
                 "roles": ["storage"],
-                "disks": [{"path": f"/mnt/nvme{index}/runctl"} for index in range(PRODUCTION_DISK_COUNT)],
+                "disks": [{"path": f"/mnt/nvme{index}/runctl"} for index in range(profile.disk_count)],
                 "labels": {"fabric": f"f{number}"},
             }
             for number in range(1, server_count + 1)
@@ -253,19 +307,20 @@ def _build_surface_racks(profile: Profile) -> list[Document]:
     ]
 
 
-def _build_modules(profile: Profile, busy_slots: set[int], typical_rate: int) -> list[Document]:
+def _build_modules(profile: Profile, busy_slots: set[int], busy_class: Document, typical_rate: int) -> list[Document]:
+    busy_rates = {key: value for key, value in busy_class.items() if key != "burst"}
     modules: list[Document] = [{"name": f"m{index + 1}", "frontends": []} for index in range(profile.module_count)]
     frontend_count = profile.module_count * profile.frontends_per_module
     for index in range(frontend_count):
         start, end = (profile.slot_count * boundary // frontend_count for boundary in (index, index + 1))
         slots = set(range(start, end))
-        for class_slots, factor in ((slots - busy_slots, 1), (slots & busy_slots, BUSY_RATE_FACTOR)):
+        for class_slots, rates in ((slots - busy_slots, _build_rates(typical_rate)), (slots & busy_slots, busy_rates)):
             if class_slots:
                 entry: Document = {"address": f"10.2.0.{index + 1}:{FRONTEND_PORT}", "slots": format_slots(class_slots)}
                 if profile.has_production_hardware:
-                    entry["placement"] = {"labels": {"fabric": f"f{index + 1}"}}
+                    entry["placement"] = {"labels": {"fabric": f"f{index % profile.rack_sizes[0] + 1}"}}
                 module = modules[index // profile.frontends_per_module]
-                module["frontends"].append(entry | _build_rates(factor * typical_rate))
+                module["frontends"].append(entry | rates)
     return modules
 
 

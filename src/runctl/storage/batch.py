@@ -11,7 +11,7 @@ from operator import attrgetter
 from runctl.model.blocks import LogId
 from runctl.model.chunks import NO_EPOCH, Chunk, is_chunk_intact
 from runctl.model.identifiers import Epoch, SlotId
-from runctl.model.ticks import TickRange, merge_ranges, subtract_ranges
+from runctl.model.ticks import TickRange, clip_ranges, merge_ranges, subtract_ranges
 from runctl.protocol.storage import AppendResult, Priority
 from runctl.storage.disk import BLOCK_SIZE, MIN_ALIGNED_BYTES
 from runctl.storage.file_index import MAX_SEQUENCE_BYTES, ROW
@@ -28,16 +28,19 @@ CHUNK_OVERHEAD_BYTES = 2 * MAX_CHUNK_BYTES + ROW.size + MAX_SEQUENCE_BYTES
 
 def are_chunks_valid(chunks: Sequence[Chunk]) -> bool:
     """Return whether `chunks` are intact, consecutive data chunks."""
-    for index, chunk in enumerate(chunks):
-        if not has_valid_fields(chunk) or not is_chunk_intact(chunk):
+    end_tick = None
+    for chunk in chunks:
+        if not has_valid_fields(chunk) or not is_chunk_intact(chunk) or end_tick not in (None, chunk.start_tick):
             return False
-        if index and chunk.start_tick != chunks[index - 1].end_tick:
-            return False
+        end_tick = chunk.end_tick
     return True
 
 
 def count_payload_bytes(chunks: Sequence[Chunk]) -> int:
-    return sum([len(chunk.data.view) for chunk in chunks])
+    byte_count = 0
+    for chunk in chunks:
+        byte_count += len(chunk.data.view)
+    return byte_count
 
 
 class CommitBatch:
@@ -50,6 +53,9 @@ class CommitBatch:
         self._reserved_bytes = reserved_bytes
         self._index = index
         self._space = space
+        # The space does not change while a batch is built.
+        self._growth_limit = space.compute_growth_limit() - reserved_bytes
+        self._payload_limits: dict[Priority, float] = {}
         # If set, nothing can be written.
         self._refusal = refusal
         self._epochs: dict[SlotId, Epoch] = {}
@@ -65,30 +71,33 @@ class CommitBatch:
         epoch_records = [EpochRecord(slot, epoch) for slot, epoch in self._epochs.items()]
         return [*self._checkpoint, *epoch_records, *self._data_records]
 
-    def add_chunks(self, log_id: LogId, chunks: Sequence[Chunk], epoch: Epoch, priority: Priority) -> AppendResult:
+    def add_chunks(self, log_id: LogId, chunks: list[Chunk], epoch: Epoch, priority: Priority) -> AppendResult:
         """Add those of `chunks` that have a tick which the node lacks. They must have passed `are_chunks_valid`."""
         if self._refusal:
             return self._refusal
-        added_ranges = self._added_ranges.get(log_id, [])
-        new_chunks = [
-            chunk
-            for chunk in chunks
-            if (missing := self._index.list_missing_ranges(log_id, chunk.start_tick, chunk.end_tick))
-            and (not added_ranges or subtract_ranges(missing, added_ranges))
-        ]
-        admissions = self._list_admissions(log_id, chunks) if len(new_chunks) < len(chunks) else []
-        if not new_chunks and not admissions:
+        if not chunks:
             return AppendResult.SYNCED
+        tick_range, added_ranges = (chunks[0].start_tick, chunks[-1].end_tick), self._added_ranges.get(log_id)
+        missing = self._index.list_missing_ranges(log_id, *tick_range)
+        if added_ranges:
+            missing = subtract_ranges(missing, added_ranges)
+        admissions = []
+        if missing != [tick_range]:
+            new_chunks = [chunk for chunk in chunks if clip_ranges(missing, chunk.start_tick, chunk.end_tick)]
+            admissions = self._list_admissions(log_id, chunks) if len(new_chunks) < len(chunks) else []
+            if not new_chunks and not admissions:
+                return AppendResult.SYNCED
+        else:
+            new_chunks = chunks
         # An admission is repeated in each checkpoint.
         overhead_bytes = 2 * (1 + len(admissions)) * RECORD_OVERHEAD_BYTES + len(new_chunks) * CHUNK_OVERHEAD_BYTES
-        if new_chunks and len(new_chunks[0].data) >= MIN_ALIGNED_BYTES:
+        if new_chunks and len(new_chunks[0].data.view) >= MIN_ALIGNED_BYTES:
             overhead_bytes += RECORD_OVERHEAD_BYTES + MIN_PADDING_BYTES + BLOCK_SIZE
         if not self._reserve_space(count_payload_bytes(new_chunks), overhead_bytes, priority):
             return AppendResult.NO_SPACE
         self._data_records += admissions
         if new_chunks:
             self._data_records.append(DataRecord(log_id, new_chunks))
-        tick_range = chunks[0].start_tick, chunks[-1].end_tick
         self._added_ranges[log_id] = merge_ranges([*added_ranges, tick_range]) if added_ranges else [tick_range]
         self._raise_epoch(log_id[0], epoch)
         return AppendResult.SYNCED
@@ -115,16 +124,15 @@ class CommitBatch:
         return AppendResult.SYNCED
 
     def _raise_epoch(self, slot: SlotId, epoch: Epoch) -> None:
-        if epoch > self._epochs.get(slot, self._index.epochs.get(slot, NO_EPOCH)):
+        if epoch > self._index.epochs.get(slot, NO_EPOCH) and epoch > self._epochs.get(slot, NO_EPOCH):
             self._epochs[slot] = epoch
 
     def _reserve_space(self, payload_bytes: int, overhead_bytes: int, priority: Priority) -> bool:
         commit_bytes = self._payload_bytes + payload_bytes
         required_bytes = self.required_bytes + payload_bytes + overhead_bytes
-        if not (
-            self._space.can_admit(priority, self._reserved_bytes + commit_bytes)
-            and self._space.is_within_capacity(self._reserved_bytes + required_bytes)
-        ):
+        if priority not in self._payload_limits:
+            self._payload_limits[priority] = self._space.compute_payload_limit(priority) - self._reserved_bytes
+        if commit_bytes > self._payload_limits[priority] or required_bytes > self._growth_limit:
             return False
         self._payload_bytes, self.required_bytes = commit_bytes, required_bytes
         return True

@@ -5,18 +5,23 @@ from collections import deque
 from contextlib import closing, suppress
 
 from runctl.capacity.probes import add_probe_handlers
-from runctl.model.timing import SCAN_INTERVAL_S, derive_commit_interval, derive_scrub_read_interval
+from runctl.frontend.clock import ProcessClock, get_monotonic_time
+from runctl.model.timing import SCAN_INTERVAL_S, derive_commit_delay, derive_scrub_read_interval
 from runctl.node.alert_forwarder import AlertForwarder
 from runctl.node.cell_links import CellLinks
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.node.memory import retain_freed_memory
 from runctl.protocol.membership import DataLinkPeers, JoinCell, StorageReport
+from runctl.protocol.rejoin import GetRefillInventory, ShareLeases, ShareSchedule
 from runctl.protocol.storage import (
     Append,
+    BootId,
     ClaimEpochs,
     CopyRanges,
+    CountStoredGaps,
     Fence,
+    GetBootId,
     GetInventory,
     GetStorageSettings,
     ReadLog,
@@ -26,9 +31,12 @@ from runctl.protocol.windows import CheckEpochs, EpochStatus
 from runctl.storage.copier import RangeCopier, read_ranges
 from runctl.storage.disk import Disk
 from runctl.storage.file_disk import FileDisk
+from runctl.storage.gap_counts import count_stored_gaps
 from runctl.storage.group_commit import SLOW_COMMIT_S
 from runctl.storage.hardware import DataLinkMonitor, watch_directory
+from runctl.storage.lease_keeper import LeaseKeeper
 from runctl.storage.log_format import LOG_DIRECTORY_NAME
+from runctl.storage.refill import DiskRefiller
 from runctl.storage.scrub import run_scrub
 from runctl.storage.service import StorageService
 from runctl.storage.space import SpaceAccount
@@ -56,19 +64,24 @@ class StorageDaemon:
     def __init__(self, context: NodeContext, disk: Disk) -> None:
         self._context = context
         space = SpaceAccount(
-            context.spec.compute_server_dump_reserve(context.node.server.name), context.node.disk_capacity_bytes
+            context.spec.compute_server_dump_reserve(context.node.server.name),
+            context.node.disk_capacity_bytes,
+            is_dump_size_unknown=context.spec.is_dump_size_unknown,
         )
         dump_streams = {slot.slot: slot.dump_stream for slot in context.spec.slots}
         self.service = StorageService(disk, space, context.incarnation, dump_streams)
+        self._clock = ProcessClock(context)
         self._peers = PeerPool(context.network)
         self._data_link = DataLinkMonitor(self._peers)
         self._alert_forwarder = AlertForwarder(context)
+        self._lease_keeper = LeaseKeeper(context, self.service.fences)
+        self._refiller = DiskRefiller(context, self.service, self._lease_keeper)
         self._router = self._build_router(RangeCopier(self.service, self._peers))
         self._link = ControllerLink(context, self._router)
         self._link.on_connect = lambda connection: connection.send(self.build_report())
         self._cells = CellLinks(context, self._link, self._router)
         self._router.add(JoinCell, self._cells.join_cell)
-        self.service.committer.commit_interval_s = derive_commit_interval(context.spec)
+        self.service.committer.commit_delay_s = derive_commit_delay(context.spec)
         self.service.committer.slow_latency_s = context.spec.flush_interval_s
         self.service.committer.on_commit = self._report_state_change
         self._reported_state = (space.min_priority, False, False, False)
@@ -85,6 +98,8 @@ class StorageDaemon:
                 if context.node.server.data_host:
                     group.create_task(self._data_link.run())
                 group.create_task(self._alert_forwarder.run())
+                group.create_task(self._lease_keeper.run())
+                group.create_task(self._refiller.run())
                 group.create_task(self._send_reports())
                 group.create_task(self._poll_settings())
                 group.create_task(self._maintain_files())
@@ -94,10 +109,15 @@ class StorageDaemon:
         router, service = Router(tolerates_idle_peers=True), self.service
         router.add(Append, lambda _, request: service.append_entries(request))
         router.add(Fence, lambda _, request: service.fence_slots(request))
-        router.add(ClaimEpochs, lambda _, request: service.claim_epochs(request))
+        router.add(GetBootId, lambda *_: BootId(service.boot_id))
+        router.add(ShareLeases, self._lease_keeper.accept_record)
+        router.add(ShareSchedule, self._lease_keeper.accept_schedule)
+        router.add(ClaimEpochs, lambda _, request: service.claim_epochs(request, self._clock.get_time()))
         router.add(CheckEpochs, self._check_epochs)
         router.add(ReadLog, lambda _, request: service.read_log(request))
+        router.add(CountStoredGaps, lambda _, request: count_stored_gaps(service.log, request))
         router.add(GetInventory, lambda _, request: service.get_inventory(request))
+        router.add(GetRefillInventory, lambda *_: self._refiller.build_inventory())
         router.add(CopyRanges, lambda _, request: copier.copy_ranges(request))
         router.add(ReadRanges, lambda _, request: read_ranges(self.service, request))
         router.add(DataLinkPeers, lambda _, peers: self._data_link.set_peers(peers.addresses))
@@ -149,13 +169,16 @@ class StorageDaemon:
     async def _poll_settings(self) -> None:
         space = self.service.log.space
         while True:
-            await asyncio.sleep(REPORT_INTERVAL_S)
-            logs = sorted(self.service.log.index.locations)
+            logs, request_time = sorted(self.service.log.index.locations), get_monotonic_time()
             with suppress(UnreachableError, RefusedError):
                 settings = await self._link.call(GetStorageSettings(self._context.node.name, logs), SETTINGS_TIMEOUT_S)
                 space.required_dump_reserve_bytes = settings.dump_reserve_bytes
                 space.disk_capacity_bytes = settings.disk_capacity_bytes
+                space.is_dump_size_unknown = settings.is_dump_size_unknown
                 self.service.apply_trims(settings.trims)
+                if settings.cluster_time:
+                    self._clock.copy_reference(settings.cluster_time, request_time)
+            await asyncio.sleep(REPORT_INTERVAL_S)
 
     async def _maintain_files(self) -> None:
         while True:

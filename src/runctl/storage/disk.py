@@ -37,7 +37,7 @@ class Disk(Protocol):
     """Methods that change the disk raise NoSpaceError or DiskFailedError. The others raise OSError."""
 
     async def list_files(self) -> dict[str, int]:
-        """Return the size of each file by name."""
+        """Return the size of each of the node's own files by name."""
 
     async def get_space(self) -> FileSystemSpace: ...
 

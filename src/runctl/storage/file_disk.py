@@ -13,10 +13,11 @@ from io import FileIO
 from itertools import islice
 from pathlib import Path
 
-from runctl.node.files import sync_directory
+from runctl.node.files import list_own_files, sync_directory
 from runctl.storage.disk import (
     BLOCK_SIZE,
     MAX_CONCURRENT_COMMITS,
+    MIN_ALIGNED_BYTES,
     Buffer,
     DiskFailedError,
     DiskSpan,
@@ -29,6 +30,11 @@ from runctl.transport.buffers import BULK_BYTES, MAX_BUFFERS_PER_CALL, acquire_b
 from runctl.transport.threads import ThreadPool
 
 STAGING_BYTES = 8 * 2**20
+SMALL_COMMIT_BYTES = 2**20
+# More than the metadata and padding between the chunks of two commits.
+MAX_SKIPPED_BYTES = 4 * BLOCK_SIZE
+# Log files, their indexes and the reserve files. Entries with other names belong to other programs.
+_NAME_PATTERN = r"[0-9]{12}\.(log|index)|[0-9]\.reserve"
 # Threads that read short spans concurrently would exchange the GIL at each one.
 _read_lock = threading.Lock()
 
@@ -64,9 +70,6 @@ def write_fully(file: FileIO, parts: Sequence[memoryview], offset: int) -> int:
 
 def split_aligned_blocks(buffers: Sequence[Buffer], offset: int) -> Iterator[tuple[memoryview, bool]]:
     """Yield the pieces of `buffers`, and whether each is whole blocks both in memory and from file `offset`."""
-    if sum(map(len, buffers)) < BULK_BYTES:
-        yield memoryview(b"".join(buffers)), False
-        return
     for buffer in [memoryview(buffer) for buffer in buffers]:
         if find_misalignment(buffer, offset) == 0:
             start, end = -offset % BLOCK_SIZE, len(buffer) - (offset + len(buffer)) % BLOCK_SIZE
@@ -76,15 +79,33 @@ def split_aligned_blocks(buffers: Sequence[Buffer], offset: int) -> Iterator[tup
         offset += len(buffer)
 
 
-def read_direct(path: Path, spans: Sequence[DiskSpan]) -> list[memoryview]:
+def group_spans(spans: Sequence[DiskSpan]) -> list[list[DiskSpan]]:
+    """Return the runs of `spans` in which each starts at most MAX_SKIPPED_BYTES after the previous one's end."""
+    groups: list[list[DiskSpan]] = []
+    for span in spans:
+        if groups and 0 <= span.offset - sum(groups[-1][-1]) <= MAX_SKIPPED_BYTES:
+            groups[-1].append(span)
+        else:
+            groups.append([span])
+    return groups
+
+
+def read_direct(
+    path: Path, spans: Sequence[DiskSpan], allocate: Callable[[int], memoryview] = allocate_aligned
+) -> list[memoryview]:
     results = []
     with open_direct(path, os.O_RDONLY) as file:
-        for span in spans:
-            skipped_size = span.offset % BLOCK_SIZE
-            buffer = allocate_aligned(round_up_to_block(skipped_size + span.size) or BLOCK_SIZE)
-            read_size = os.preadv(file.fileno(), [buffer], span.offset - skipped_size)
-            results.append(buffer[skipped_size : min(read_size, skipped_size + span.size)])
+        for group in group_spans(spans):
+            start_offset = group[0].offset - group[0].offset % BLOCK_SIZE
+            buffer = allocate(round_up_to_block(sum(group[-1]) - start_offset) or BLOCK_SIZE)
+            data = buffer[: os.preadv(file.fileno(), [buffer], start_offset)]
+            results += [data[offset - start_offset :][:size] for offset, size in group]
     return results
+
+
+def read_bulk(path: Path, spans: Sequence[DiskSpan]) -> list[memoryview]:
+    """Large chunks are read once and sent on, so the disk writes them into memory that leaves without a copy."""
+    return read_direct(path, spans, partial(acquire_buffer, is_memory_file=True))
 
 
 def read_cached(path: Path, spans: Sequence[DiskSpan]) -> list[memoryview]:
@@ -105,6 +126,8 @@ class FileDisk:
         # The log files that are open and are not being written, by name.
         self._idle_files: dict[str, FileIO] = {}
         self._are_parents_synced = False
+        # Small commits seldom overlap, so one buffer is kept.
+        self._small_stagings: deque[memoryview] = deque(maxlen=1)
 
     def close(self) -> None:
         self._commit_threads.close()
@@ -113,7 +136,7 @@ class FileDisk:
 
     async def list_files(self) -> dict[str, int]:
         return await self._threads.submit_call(
-            lambda: {path.name: path.stat().st_size for path in self._directory.iterdir()}
+            lambda: {path.name: path.stat().st_size for path in list_own_files(self._directory, _NAME_PATTERN)}
         )
 
     async def get_space(self) -> FileSystemSpace:
@@ -121,7 +144,8 @@ class FileDisk:
         return FileSystemSpace(status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize)
 
     async def read_spans(self, name: str, spans: Sequence[DiskSpan], bypass_cache: bool) -> list[memoryview]:
-        read_file = read_direct if bypass_cache else read_cached
+        is_bulk = sum([span.size for span in spans]) >= max(BULK_BYTES, len(spans) * MIN_ALIGNED_BYTES)
+        read_file = read_direct if bypass_cache else read_bulk if is_bulk else read_cached
         return await self._threads.submit_call(partial(read_file, self._directory / name, spans))
 
     async def append_durably(self, name: str, offset: int, buffers: Sequence[Buffer]) -> None:
@@ -177,12 +201,25 @@ class FileDisk:
                 for directory in (self._directory, *self._directory.parents[: 0 if self._are_parents_synced else 2]):
                     sync_directory(directory)
                 self._are_parents_synced = True
-            self._write_staged(file, offset, buffers)
+            if sum(map(len, buffers)) <= SMALL_COMMIT_BYTES:
+                self._write_joined(file, offset, buffers)
+            else:
+                self._write_staged(file, offset, buffers)
             sync_data(file)
             if os.fstat(file.fileno()).st_nlink == 0:
                 raise DiskFailedError(f"log file={self._directory / name} was deleted while it was being written")
         finally:
             self._idle_files[name] = file
+
+    def _write_joined(self, file: FileIO, offset: int, buffers: Sequence[Buffer]) -> None:
+        try:
+            staging = self._small_stagings.pop()
+        except IndexError:
+            staging = allocate_aligned(SMALL_COMMIT_BYTES)
+        data = b"".join(buffers)
+        staging[: len(data)] = data
+        write_fully(file, [staging[: len(data)]], offset)
+        self._small_stagings.append(staging)
 
     def _write_staged(self, file: FileIO, offset: int, buffers: Sequence[Buffer]) -> None:
         """Write the aligned blocks of `buffers` in place, and the rest through aligned memory, as O_DIRECT requires."""

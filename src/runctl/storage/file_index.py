@@ -9,11 +9,11 @@ import struct
 from typing import NamedTuple
 
 import msgspec
-from crc32c import crc32c
 from msgspec import Struct
 
 from runctl.model.blocks import LogId
-from runctl.model.chunks import Chunk
+from runctl.model.checksums import compute_crc32c
+from runctl.model.chunks import Chunk, is_stored_gap_row
 from runctl.model.identifiers import Epoch, SlotId
 from runctl.model.ticks import Tick
 from runctl.storage.admissions import AdmissionTable
@@ -54,6 +54,7 @@ class ChunkSequence(Struct, array_like=True, gc=False):
     table_offset: int = 0
     table_size: int = 0
     table_checksum: int = 0
+    has_stored_gaps: bool = False
 
 
 class Summary(Struct, array_like=True):
@@ -98,6 +99,8 @@ class FileIndex:
         sequence.end_tick = end_tick
         self._open_sequences[log_id, chunk.epoch, end_tick] = sequence
         size = len(chunk.data.view)
+        if is_stored_gap_row(size, end_tick, chunk.checksum):
+            sequence.has_stored_gaps = True
         self.tables[sequence.index] += ROW.pack(
             offset, size, start_tick, end_tick, chunk.fragment_count, chunk.checksum
         )
@@ -113,13 +116,15 @@ class FileIndex:
         assert self.tables is not None
         offset = 0
         for sequence, table in zip(self.sequences, self.tables, strict=True):
-            sequence.table_offset, sequence.table_size, sequence.table_checksum = offset, len(table), crc32c(table)
+            sequence.table_offset, sequence.table_size = offset, len(table)
+            sequence.table_checksum = compute_crc32c(table)
             offset += len(table)
         epoch_records = [EpochRecord(slot, epoch) for slot, epoch in self._epochs.items()]
         trim_records = [TrimRecord(log_id, tick) for log_id, tick in self._trims.items()]
         records: list[MetadataRecord] = [*epoch_records, *trim_records, *self._admissions.list_records()]
         summary = msgspec.msgpack.encode(Summary(self.log_size, self.sequences, records))
-        return b"".join([HEADER.pack(MAGIC, FORMAT_VERSION, len(summary), crc32c(summary)), summary, *self.tables])
+        header = HEADER.pack(MAGIC, FORMAT_VERSION, len(summary), compute_crc32c(summary))
+        return b"".join([header, summary, *self.tables])
 
     def release_tables(self, tables_offset: int) -> None:
         """Free the memory of everything that the index file now holds."""
@@ -149,7 +154,7 @@ def parse_tables_offset(data: bytes | memoryview) -> int:
 def parse_summary(data: memoryview) -> Summary | None:
     """`data` is an index file's header and summary. Return None unless they are intact and of this version."""
     encoded = data[HEADER.size :]
-    if data[: HEADER.size] != HEADER.pack(MAGIC, FORMAT_VERSION, len(encoded), crc32c(encoded)):
+    if data[: HEADER.size] != HEADER.pack(MAGIC, FORMAT_VERSION, len(encoded), compute_crc32c(encoded)):
         return None
     try:
         return msgspec.msgpack.decode(encoded, type=Summary)

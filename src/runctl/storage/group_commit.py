@@ -12,7 +12,8 @@ from typing import Any, NamedTuple, TypeVar
 
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 from runctl.model.timing import DISK_CALL_TIMEOUT_S, JITTER_S, MIN_TIMER_DELAY_S
-from runctl.node.signals import Broadcast, Signal
+from runctl.node.signals import Broadcast
+from runctl.node.spans import SpanKind, record_span
 from runctl.protocol.storage import AppendResult
 from runctl.storage.batch import CommitBatch
 from runctl.storage.disk import MAX_CONCURRENT_COMMITS, DiskFailedError, NoSpaceError
@@ -28,7 +29,7 @@ MAX_COMMIT_BYTES = 12 * 2**20
 # No urgent append can overtake a running commit, so together they hold what the disk writes in JITTER_S, or this.
 MIN_WRITE_LIMIT_BYTES = 4 * 2**20
 MAX_QUEUED_BYTES = 512 * 2**20
-# A small commit costs the same CPU time for one append as for several, so it waits for `commit_interval_s`.
+# A small commit costs the same CPU time for one append as for several, so it waits for `commit_delay_s`.
 MAX_DEFERRED_BYTES = 2**20
 OVERLOADED = "overloaded"
 # A single commit that takes longer than this counts in the reported latency.
@@ -78,19 +79,21 @@ class GroupCommitter:
         self._queue: list[PendingWrite] = []
         self._commits: list[RunningCommit] = []
         self._commit_finished = Broadcast()
-        # The first includes the second.
+        # `_queued_bytes` counts a write until its sync ends, so it includes `_writing_bytes`.
         self._queued_bytes = self._writing_bytes = 0
         self._write_limit_bytes: float = MIN_WRITE_LIMIT_BYTES
-        self._changed = Signal()
+        # While `run` is running. A commit is a task, but starting one needs none, which saves a wake-up per append.
+        self._group: asyncio.TaskGroup | None = None
+        self._start_handle: asyncio.Handle | None = None
         self._retry_lock = asyncio.Lock()
-        # The end time and the duration of the latest commits.
         # While commits take longer than this, an idle disk goes on being measured.
         self.slow_latency_s = math.inf
+        # The end time and the duration of the latest commits.
         self._latencies: deque[tuple[float, float]] = deque(maxlen=LATENCY_SAMPLE_COUNT)
         # The duration of the latest commit, and the payload of all commits that were running when it ended.
         self._last_commit_s, self._last_commit_bytes = 0.0, 0
-        self.commit_interval_s = 0.0
-        self._next_commit_time = 0.0
+        self.commit_delay_s = 0.0
+        self._is_expedited = False
         self.is_disk_failed = False
         # How often `flush_writes` has returned without a hung write.
         self.incomplete_flush_count = 0
@@ -107,7 +110,7 @@ class GroupCommitter:
         future: asyncio.Future[ResultT] = self._loop.create_future()
         self._queue.append(PendingWrite(rank, add_records, payload_bytes, future, self._loop.time()))
         if len(self._queue) == 1 or self._queued_bytes >= MAX_DEFERRED_BYTES:
-            self._changed.notify()
+            self._schedule_commits()
         return future
 
     async def flush_writes(self) -> None:
@@ -151,9 +154,9 @@ class GroupCommitter:
         return self._queued_bytes - self._writing_bytes > MAX_COMMIT_BYTES
 
     def expedite_commit(self) -> None:
-        """Start the next commit without waiting for `commit_interval_s`."""
-        self._next_commit_time = 0.0
-        self._changed.notify()
+        """Start the next commit without waiting for `commit_delay_s`."""
+        self._is_expedited = True
+        self._schedule_commits()
 
     def mark_disk_failed(self, error: Exception) -> None:
         logger.error("the disk is out of service until this node restarts: %s", error)
@@ -186,16 +189,37 @@ class GroupCommitter:
         return SLOW_COMMIT_S < idle_s < LATENCY_WINDOW_S and is_late and last_s > 1.1 * self.get_sync_latency()
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            while True:
-                delay_s = self._next_commit_time - self._loop.time()
-                if not self._queue or (self._commits and not self._can_overlap_commit()):
-                    await self._changed.wait()
-                elif self._queued_bytes < MAX_DEFERRED_BYTES and delay_s > MIN_TIMER_DELAY_S:
-                    await self._changed.wait(delay_s)
-                else:
-                    self._next_commit_time = self._loop.time() + self.commit_interval_s
-                    group.create_task(self._run_commit(self._start_commit()))
+        async with asyncio.TaskGroup() as self._group:
+            try:
+                self._start_commits()
+                await self._loop.create_future()
+            finally:
+                self._group = None
+
+    def _schedule_commits(self) -> None:
+        """No commit starts before the next iteration of the loop, so the requests of this one share it."""
+        if self._start_handle:
+            self._start_handle.cancel()
+        if delay_s := self._measure_deferral():
+            self._start_handle = self._loop.call_later(delay_s, self._start_commits)
+        else:
+            self._start_handle = self._loop.call_soon(self._start_commits)
+
+    def _measure_deferral(self) -> float:
+        """Return how much longer the queued writes wait for further ones."""
+        if self._is_expedited or not self._queue or self._queued_bytes >= MAX_DEFERRED_BYTES:
+            return 0.0
+        delay_s = self._queue[0].submit_time + self.commit_delay_s - self._loop.time()
+        return delay_s if delay_s > MIN_TIMER_DELAY_S else 0.0
+
+    def _start_commits(self) -> None:
+        self._start_handle = None
+        while self._group and self._queue and (not self._commits or self._can_overlap_commit()):
+            if self._measure_deferral():
+                self._schedule_commits()
+                return
+            self._is_expedited = False
+            self._group.create_task(self._run_commit(self._start_commit()))
 
     def _can_overlap_commit(self) -> bool:
         """A second commit keeps the disk busy while the first is indexed and answered, so it may be smaller."""
@@ -234,7 +258,7 @@ class GroupCommitter:
                 write.future.set_result(result)
         self._commit_finished.notify()
         if self._queue:
-            self._changed.notify()
+            self._schedule_commits()
 
     async def _commit_writes(self, commit: RunningCommit, refusal: AppendResult | None = None) -> list[Any] | None:
         """Return the result of each write, or None after ENOSPC."""
@@ -255,6 +279,7 @@ class GroupCommitter:
         except DiskFailedError as error:
             self.mark_disk_failed(error)
             return await self._commit_writes(commit)
+        record_span(SpanKind.DISK_WRITE, start_time, self._loop.time())
         self._record_latency(self._loop.time() - start_time)
         return results
 

@@ -9,8 +9,7 @@ import logging
 from collections.abc import Sequence
 from contextlib import suppress
 
-from crc32c import crc32c
-
+from runctl.model.checksums import compute_crc32c
 from runctl.storage.disk import Disk, DiskSpan, NoSpaceError
 from runctl.storage.file_index import HEADER, INDEX_SUFFIX, ChunkSequence, FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_format import (
@@ -46,6 +45,8 @@ class LogFiles:
         self.index = NodeIndex()
         self.files: dict[int, FileIndex] = {}
         self.written_bytes = 0
+        # The disk had no files at the start, not even those that every start allocates.
+        self.was_empty = False
         self._sizes: dict[str, int] = {}
         self._pending_index_sizes: dict[int, int] = {}
         self._reserve_names: list[str] = []
@@ -57,6 +58,7 @@ class LogFiles:
 
     async def load_files(self) -> None:
         self._sizes = dict(sorted((await self.disk.list_files()).items()))
+        self.was_empty = not self._sizes
         self.space.used_bytes = sum(self._sizes.values())
         await self.sample_space()
         for file_number in self._list_numbers(LOG_SUFFIX):
@@ -167,7 +169,7 @@ class LogFiles:
                 name = build_file_name(file.file_number, INDEX_SUFFIX)
                 span = DiskSpan(file.tables_offset + sequence.table_offset, sequence.table_size)
                 [table] = await self.disk.read_spans(name, [span], bypass_cache)
-                if crc32c(table) == sequence.table_checksum:
+                if compute_crc32c(table) == sequence.table_checksum:
                     return table
             async with self._rebuild_lock:
                 if file.tables is None:
@@ -195,10 +197,11 @@ class LogFiles:
 
     def close_trimmed_file(self) -> None:
         for number, open_time in self._open_times.items():
-            if not self.space.is_exhausted and self.index.is_any_trimmed(self.files[number].sequences):
-                is_old = asyncio.get_running_loop().time() - open_time > MAX_TRIMMED_FILE_AGE_S
-                if is_old or not (self.index.location_counts[number] or number in self._writing_numbers):
-                    self._close_files(number)
+            is_old = asyncio.get_running_loop().time() - open_time > MAX_TRIMMED_FILE_AGE_S
+            is_unused = not (self.index.location_counts[number] or number in self._writing_numbers)
+            is_closable = (is_old or is_unused) and not self.space.is_exhausted
+            if is_closable and self.index.is_any_trimmed(self.files[number].sequences):
+                self._close_files(number)
 
     def compute_backlog_bytes(self) -> int:
         return sum(self.files[number].log_size for number, count in self.index.location_counts.items() if count)

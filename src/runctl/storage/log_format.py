@@ -10,14 +10,13 @@ import struct
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from crc32c import crc32c
-
 from runctl.model.blocks import LogId
+from runctl.model.checksums import compute_crc32c
 from runctl.model.chunks import Blob, Chunk, is_chunk_intact
 from runctl.model.formats import check_format_version
 from runctl.model.ticks import MAX_TICK
 from runctl.storage import version_1
-from runctl.storage.disk import BLOCK_SIZE, Buffer, find_misalignment, round_up_to_block
+from runctl.storage.disk import BLOCK_SIZE, MIN_ALIGNED_BYTES, Buffer, find_misalignment, round_up_to_block
 from runctl.storage.records import DataRecord, MetadataRecord, PaddingRecord, Record
 from runctl.storage.version_1 import DumpStreams
 from runctl.transport.codec import decode_value, encode_value
@@ -98,7 +97,8 @@ def align_records(records: Sequence[Record]) -> Sequence[Record]:
         if (
             isinstance(record, DataRecord)
             and record.chunks
-            and find_misalignment(record.chunks[0].data.view, 0) is not None
+            and len(view := record.chunks[0].data.view) >= MIN_ALIGNED_BYTES
+            and not view.readonly
         ):
             padded.append(PaddingRecord(Blob(bytes(MIN_PADDING_BYTES))))
         padded.append(record)
@@ -113,7 +113,7 @@ def align_records(records: Sequence[Record]) -> Sequence[Record]:
                 )
                 padded[index - 1] = PaddingRecord(Blob(bytes(size)))
                 offset += size
-            offset += sum([len(chunk.data) for chunk in record.chunks])
+            offset += sum([len(chunk.data.view) for chunk in record.chunks])
     return padded
 
 
@@ -122,8 +122,9 @@ def encode_commit(file_number: int, offset: int, records: Sequence[Record]) -> t
     encoded, payloads = encode_value(records)
     content_size = 2 * (DESCRIPTOR_SIZE + len(encoded)) + sum(map(len, payloads))
     size = round_up_to_block(content_size)
-    fields = DESCRIPTOR_FIELDS.pack(MAGIC, FORMAT_VERSION, file_number, offset, size, len(encoded), crc32c(encoded))
-    descriptor = fields + CHECKSUM.pack(crc32c(fields))
+    records_checksum = compute_crc32c(encoded)
+    fields = DESCRIPTOR_FIELDS.pack(MAGIC, FORMAT_VERSION, file_number, offset, size, len(encoded), records_checksum)
+    descriptor = fields + CHECKSUM.pack(compute_crc32c(fields))
     commit = Commit(offset, size, offset + DESCRIPTOR_SIZE + len(encoded), records)
     return commit, [descriptor + encoded, *payloads, bytes(size - content_size) + encoded + descriptor]
 
@@ -174,7 +175,7 @@ def find_commit(file_number: int, data: memoryview, min_offset: int, dump_stream
 
 def parse_descriptor(file_number: int, data: memoryview, offset: int) -> Descriptor | None:
     fields = data[offset : offset + DESCRIPTOR_FIELDS.size]
-    if fields[: len(MAGIC)] != MAGIC or (crc32c(fields),) != CHECKSUM.unpack_from(data, offset + len(fields)):
+    if fields[: len(MAGIC)] != MAGIC or (compute_crc32c(fields),) != CHECKSUM.unpack_from(data, offset + len(fields)):
         return None
     descriptor = Descriptor(*DESCRIPTOR_FIELDS.unpack(fields))
     end_offset = descriptor.offset + descriptor.size
@@ -191,7 +192,7 @@ def parse_commit(descriptor: Descriptor, data: memoryview, dump_streams: DumpStr
     payload_end = descriptor.offset + descriptor.size - DESCRIPTOR_SIZE - descriptor.records_size
     for records_offset in (descriptor.offset + DESCRIPTOR_SIZE, payload_end):
         encoded = data[records_offset : records_offset + descriptor.records_size]
-        if crc32c(encoded) == descriptor.records_checksum:
+        if compute_crc32c(encoded) == descriptor.records_checksum:
             payloads = data[payload_offset:payload_end]
             try:
                 if descriptor.version == 1:

@@ -58,11 +58,14 @@ class NodeIndex:
 
     def add_location(self, sequence: ChunkSequence, start_tick: Tick, end_tick: Tick) -> None:
         """Serve [start_tick, end_tick) from `sequence`, instead of any older copy."""
+        locations = self.locations.setdefault(sequence.log_id, [])
+        if locations and (last := locations[-1]).sequence is sequence and last.end_tick == start_tick:
+            last.end_tick = end_tick
+            return
         for old in self._list_locations(sequence.log_id, start_tick, end_tick):
             if old.sequence.epoch != sequence.epoch:
                 replaced_range = max(start_tick, old.start_tick), min(end_tick, old.end_tick)
                 self.admissions.add_record(AdmissionRecord(sequence.log_id, old.sequence.epoch, *replaced_range))
-        locations = self.locations.setdefault(sequence.log_id, [])
         index = self._remove_locations(locations, start_tick, end_tick)
         if index and (previous := locations[index - 1]).sequence is sequence and previous.end_tick == start_tick:
             previous.end_tick = end_tick
@@ -138,7 +141,7 @@ class NodeIndex:
 
     def list_missing_ranges(self, log_id: LogId, start_tick: Tick, end_tick: Tick) -> list[TickRange]:
         """Return the untrimmed ticks of [start_tick, end_tick) that the node lacks or knows to be damaged."""
-        start_tick = max(start_tick, self.get_trimmed_tick(log_id))
+        start_tick = max(start_tick, self.trims.get(log_id, MIN_TICK))
         locations = self._list_locations(log_id, start_tick, end_tick)
         if not locations:
             return [(start_tick, end_tick)] if start_tick < end_tick else []
@@ -159,6 +162,11 @@ class NodeIndex:
                     start = held.pop().start_tick
                 held.append(HeldRange(start, end, epoch))
         return LogInventory(*log_id, trimmed_tick, held, damaged)
+
+    def list_stored_gap_ranges(self, log_id: LogId, start_tick: Tick) -> list[TickRange]:
+        """Return ranges that include every stored gap from `start_tick` on."""
+        locations = self._list_locations(log_id, start_tick, MAX_TICK)
+        return merge_ranges((each.start_tick, each.end_tick) for each in locations if each.sequence.has_stored_gaps)
 
     def is_any_trimmed(self, sequences: Iterable[ChunkSequence]) -> bool:
         return any(sequence.start_tick < self.get_trimmed_tick(sequence.log_id) for sequence in sequences)

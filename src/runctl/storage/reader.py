@@ -4,9 +4,9 @@ import logging
 from bisect import bisect_right
 from collections.abc import Iterator
 
-from crc32c import crc32c
-
+from runctl.model.checksums import compute_crc32c
 from runctl.model.chunks import Blob, Chunk, clip_chunk
+from runctl.model.decisions import strip_cut_payloads
 from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.storage import ReadLog
 from runctl.storage.disk import DiskSpan
@@ -29,7 +29,7 @@ def iterate_rows(table: bytes | memoryview, start_tick: Tick) -> Iterator[Row]:
 
 
 def is_row_intact(row: Row, data: memoryview) -> bool:
-    return len(data) == row.size and (not data or crc32c(data) == row.checksum)
+    return len(data) == row.size and (not data or compute_crc32c(data) == row.checksum)
 
 
 def report_damage(log: LogFiles, sequence: ChunkSequence, tick_range: TickRange) -> None:
@@ -78,7 +78,7 @@ async def read_chunks(log: LogFiles, request: ReadLog) -> list[Chunk]:
                 report_damage(log, sequence, (row.start_tick, row.end_tick))
                 return chunks
             if chunk := clip_chunk(build_chunk(sequence, row, payload), position, end_tick):
-                chunks.append(chunk)
+                chunks.append(strip_cut_payloads(chunk) if request.is_header_only else chunk)
             position = min(row.end_tick, end_tick)
     return chunks
 

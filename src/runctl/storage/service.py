@@ -1,7 +1,10 @@
 """Answers appends, fences and reads. Every answer comes from the index, which holds only what is synced."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Iterable
+from functools import partial
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -9,6 +12,8 @@ from runctl.model.blocks import LogId
 from runctl.model.identifiers import Epoch, Incarnation, SlotId
 from runctl.model.ticks import MIN_TICK, Tick
 from runctl.model.timing import JITTER_S
+from runctl.node.signals import map_future
+from runctl.protocol.clock import ClusterTime
 from runctl.protocol.storage import (
     Append,
     AppendEntry,
@@ -39,6 +44,22 @@ from runctl.storage.space import SpaceAccount
 from runctl.storage.version_1 import DumpStreams
 from runctl.transport.errors import RefusedError
 
+logger = logging.getLogger(__name__)
+
+_get_start_tick, _get_priority = attrgetter("start_tick"), attrgetter("priority")
+
+
+def _measure_write(entries: list[AppendEntry], is_urgent: bool) -> tuple[int, Rank]:
+    """Return the payload size and the rank of the write of `entries`."""
+    chunks = [chunk for entry in entries for chunk in entry.chunks]
+    payload_bytes = count_payload_bytes(chunks)
+    rank = Rank(not is_urgent, min(map(_get_start_tick, chunks))) if chunks else LAST_RANK
+    # A run's ticks are seconds later than a look-back's. They would wait that long, and their writer would treat
+    # its slots as stalled and this node as slow. Small appends cost the dump almost nothing.
+    if payload_bytes < MAX_DEFERRED_BYTES and max(map(_get_priority, entries)) is Priority.RUN:
+        rank = min(rank, Rank(True, MIN_TICK))
+    return payload_bytes, rank
+
 
 class StorageService:
     """Await `load_log`, then run `committer.run` in a task."""
@@ -48,7 +69,7 @@ class StorageService:
         self.log = LogFiles(disk, space, dump_streams)
         self.committer = GroupCommitter(self.log)
         self.stale_write_count = 0
-        self._fences = FenceTable(boot_id)
+        self.fences = FenceTable(boot_id)
         # The highest epochs that requests have named since the start. `maintain_files` makes them durable.
         self._seen_epochs: dict[SlotId, Epoch] = {}
         # The epoch of each slot's latest append.
@@ -60,7 +81,7 @@ class StorageService:
         except (OSError, DiskFailedError) as error:
             self.committer.mark_disk_failed(error)
         for log_id, tick in self.log.index.trims.items():
-            self._fences.raise_fence_tick(log_id, tick)
+            self.fences.raise_fence_tick(log_id, tick)
 
     def append_entries(self, request: Append) -> Awaitable[AppendReply]:
         """The entries are checked against the fences and queued in one step, before this returns (F2)."""
@@ -74,16 +95,16 @@ class StorageService:
                 for entry in admitted
             ]
 
-        payload_bytes = sum([count_payload_bytes(entry.chunks) for entry in admitted])
-        ranks = [Rank(not request.is_urgent, entry.chunks[0].start_tick) for entry in admitted if entry.chunks]
-        # A run's ticks are seconds later than a look-back's. They would wait that long, and their writer would treat
-        # its slots as stalled and this node as slow. Small appends cost the dump almost nothing.
-        if payload_bytes < MAX_DEFERRED_BYTES and all(entry.priority is Priority.RUN for entry in admitted):
-            ranks.append(Rank(True, MIN_TICK))
-        write = (
-            self.committer.submit_write(add_entries, payload_bytes, min(ranks, default=LAST_RANK)) if admitted else None
+        loop, committer = asyncio.get_running_loop(), self.committer
+        build_reply = partial(
+            self._build_append_reply, entries, refusals, loop.time(), committer.incomplete_flush_count
         )
-        return self._build_append_reply(entries, refusals, write, self.committer.incomplete_flush_count)
+        if admitted:
+            payload_bytes, rank = _measure_write(admitted, request.is_urgent)
+            return map_future(committer.submit_write(add_entries, payload_bytes, rank), build_reply)
+        reply: asyncio.Future[AppendReply] = loop.create_future()
+        reply.set_result(build_reply([]))
+        return reply
 
     def _check_entry(self, entry: AppendEntry) -> AppendResult | None:
         """Return the reason to refuse `entry`, or None."""
@@ -92,9 +113,10 @@ class StorageService:
             self._appending_epochs[entry.slot] = entry.epoch
             self._record_epoch(entry.slot, entry.epoch)
             self.committer.expedite_commit()
-        refusal = self._fences.find_refusal(entry)
+        refusal = self.fences.find_refusal(entry)
         if refusal is AppendResult.STALE_EPOCH:
             self.stale_write_count += 1
+            logger.info("slot=%d epoch=%d: rejected a write because of its stale epoch", entry.slot, entry.epoch)
         # Verifying on arrival overlaps with the commit in progress.
         return refusal or (None if are_chunks_valid(entry.chunks) else AppendResult.BAD_CHECKSUM)
 
@@ -106,31 +128,30 @@ class StorageService:
         synced_epochs = self.log.index.epochs
         return {slot: epoch for slot, epoch in self._seen_epochs.items() if epoch > synced_epochs.get(slot, 0)}
 
-    async def _build_append_reply(
+    def _build_append_reply(
         self,
         entries: list[AppendEntry],
         refusals: list[AppendResult | None],
-        write: Awaitable[list[AppendResult]] | None,
+        start_time: float,
         incomplete_flush_count: int,
+        admitted_results: list[AppendResult],
     ) -> AppendReply:
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
-        write_results = iter(await write if write else ())
+        write_results = iter(admitted_results)
         results = [refusal or next(write_results) for refusal in refusals]
         # A fence's answer may have omitted this append, so the ticks that it fenced must never count as saved (F2).
         if incomplete_flush_count != self.committer.incomplete_flush_count:
             results = [
-                self._fences.find_refusal(entry) or result for entry, result in zip(entries, results, strict=True)
+                self.fences.find_refusal(entry) or result for entry, result in zip(entries, results, strict=True)
             ]
         fence_ticks = {
-            index: self._fences.get_fence_tick((entries[index].slot, entries[index].stream))
+            index: self.fences.get_fence_tick((entries[index].slot, entries[index].stream))
             for index, result in enumerate(results)
             if result is AppendResult.BELOW_FENCE
         }
         boot_id = None if self.committer.is_disk_failed else self.boot_id
         reply = AppendReply(results, boot_id, self.log.space.min_priority, fence_ticks, self.committer.is_busy)
         if entries:
-            reply.disk_s = loop.time() - start_time
+            reply.disk_s = asyncio.get_running_loop().time() - start_time
         else:
             reply.sync_latency_s = self.committer.get_sync_latency()
             reply.disk_s = max(reply.sync_latency_s, self.committer.measure_backlog_age())
@@ -140,10 +161,10 @@ class StorageService:
         return reply
 
     def check_epochs(self, request: CheckEpochs) -> EpochStatus:
-        retired_epochs = [entry for entry in request.epochs if self._fences.is_retired(entry.slot, entry.epoch)]
+        retired_epochs = [entry for entry in request.epochs if self.fences.is_retired(entry.slot, entry.epoch)]
         return EpochStatus(None if self.committer.is_disk_failed else self.boot_id, retired_epochs)
 
-    def claim_epochs(self, request: ClaimEpochs) -> ClaimReply:
+    def claim_epochs(self, request: ClaimEpochs, cluster_time: ClusterTime | None) -> ClaimReply:
         """A failed disk still votes, because claims need no disk, but it lists no ticks."""
         answers = []
         for claim in request.claims:
@@ -152,13 +173,14 @@ class StorageService:
                 for stream, tick in claim.first_ticks.items()
                 if not self.committer.is_disk_failed
             }
-            answers.append(ClaimAnswer(self._fences.claim_epoch(claim.slot, claim.epoch, request.incarnation), logs))
-        return ClaimReply(self.boot_id, answers)
+            result = self.fences.claim_epoch(claim.slot, claim.lease, claim.epoch, request.incarnation)
+            answers.append(ClaimAnswer(result, self.fences.get_granted_epoch(claim.slot, claim.lease), logs))
+        return ClaimReply(self.boot_id, answers, cluster_time)
 
     def fence_slots(self, request: Fence) -> Awaitable[FenceReply]:
         """The fences take effect before this returns. An undeclared, failed disk's result raises RefusedError."""
         for entry in request.entries:
-            self._fences.add_fence(entry)
+            self.fences.add_fence(entry)
             for _, end_epoch in entry.retired_epochs:
                 self._record_epoch(entry.slot, Epoch(end_epoch - 1))
         return self._build_fence_reply(request)
@@ -178,7 +200,11 @@ class StorageService:
 
     def _describe_fenced_log(self, log_id: LogId, final_tick: Tick) -> LogInventory:
         inventory = self.log.index.describe_log(log_id, final_tick)
-        return replace(inventory, admitted=self.log.index.admissions.list_ranges(log_id, final_tick))
+        return replace(
+            inventory,
+            admitted=self.log.index.admissions.list_ranges(log_id, final_tick),
+            stored_gap_ranges=self.log.index.list_stored_gap_ranges(log_id, final_tick),
+        )
 
     def check_disk(self) -> None:
         """Raise RefusedError after a failure, because the disk's content may then differ from the index."""
@@ -201,7 +227,7 @@ class StorageService:
         """Trims are durable in etcd, so the node stores them only in the checkpoint that precedes a deletion."""
         for trim in trims:
             self.log.index.apply_record(TrimRecord((trim.slot, trim.stream), trim.tick))
-            self._fences.raise_fence_tick((trim.slot, trim.stream), trim.tick)
+            self.fences.raise_fence_tick((trim.slot, trim.stream), trim.tick)
         self.log.index.drop_trimmed()
 
     async def maintain_files(self) -> None:

@@ -7,6 +7,7 @@ the file system.
 `disk_capacity_bytes` bounds all files together. Only checkpoints may use the second half of the essential reserve.
 """
 
+import math
 from dataclasses import dataclass
 
 from runctl.protocol.storage import Priority
@@ -33,6 +34,8 @@ class SpaceAccount:
     # A write failed with ENOSPC, and the file system has not had room to spare since.
     is_exhausted: bool = False
     min_priority: Priority = Priority.RUN
+    # Some slots declare no rates, so `required_dump_reserve_bytes` is only a lower bound.
+    is_dump_size_unknown: bool = False
 
     @property
     def capacity_bytes(self) -> int:
@@ -49,7 +52,9 @@ class SpaceAccount:
     @property
     def dump_reserve_bytes(self) -> int:
         """At most half of the disk, so that an undersized disk still takes runs. Health reports the shortfall."""
-        return min(self.required_dump_reserve_bytes, self.capacity_bytes // 2)
+        # The files of other programs do not count, or a shared file system that is half full would take no runs.
+        usable_bytes = self.used_bytes + self.file_system_free_bytes if self.is_dump_size_unknown else 0
+        return min(max(self.required_dump_reserve_bytes, usable_bytes // 2), self.capacity_bytes // 2)
 
     @property
     def essential_reserve_bytes(self) -> int:
@@ -75,24 +80,29 @@ class SpaceAccount:
         self.update_min_priority()
 
     def update_min_priority(self) -> None:
-        def has_room(priority: Priority) -> bool:
+        free_bytes, min_priority = self.free_bytes, Priority.ESSENTIAL
+        for priority in (Priority.RUN, Priority.DUMP):
             # Readmission needs a margin, or writers would change copysets whenever one file is freed.
             margin_bytes = self.max_file_bytes if priority < self.min_priority else 0
-            return self.free_bytes > self._get_floor_bytes(priority) + margin_bytes
-
-        self.min_priority = next(filter(has_room, (Priority.RUN, Priority.DUMP)), Priority.ESSENTIAL)
+            if free_bytes > self._get_floor_bytes(priority) + margin_bytes:
+                min_priority = priority
+                break
+        self.min_priority = min_priority
 
     def _get_floor_bytes(self, priority: Priority) -> int:
         return self.essential_reserve_bytes + (self.dump_reserve_bytes if priority is Priority.RUN else 0)
 
-    def is_within_capacity(self, added_bytes: int) -> bool:
-        """Return whether `added_bytes` leave half of the essential reserve free."""
-        required_bytes = self.used_bytes + self.pending_index_bytes + added_bytes + self.essential_reserve_bytes // 2
-        return not self.disk_capacity_bytes or required_bytes <= self.disk_capacity_bytes
+    def compute_growth_limit(self) -> float:
+        """Return how many more bytes leave half of the essential reserve free."""
+        if not self.disk_capacity_bytes:
+            return math.inf
+        return self.disk_capacity_bytes - self.used_bytes - self.pending_index_bytes - self.essential_reserve_bytes // 2
 
-    def can_admit(self, priority: Priority, payload_bytes: int) -> bool:
-        """`payload_bytes` is the size of the whole commit's chunk data."""
+    def compute_payload_limit(self, priority: Priority) -> float:
+        """Return the most chunk data that a commit with an append of `priority` may have. It is -1 if none fits."""
         if priority is not Priority.ESSENTIAL:
-            return priority >= self.min_priority and payload_bytes <= self.free_bytes
+            return self.free_bytes if priority >= self.min_priority else -1
+        if not self.is_exhausted:
+            return math.inf
         # The last reserve file is for the checkpoint without which no file can be deleted.
-        return not self.is_exhausted or (self.reserve_file_count > 0 and payload_bytes <= self.reserve_file_bytes // 2)
+        return self.reserve_file_bytes // 2 if self.reserve_file_count > 0 else -1

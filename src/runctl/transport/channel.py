@@ -1,4 +1,4 @@
-"""Moves the bytes of one TCP socket: small amounts on the event loop, and bulk data by blocking calls in threads.
+"""Moves the bytes of one stream socket: small amounts on the event loop, and bulk data by blocking calls in threads.
 
 At most one call per direction is in progress. A thread starts only on a socket that is ready, and returns once the
 socket has stalled for twice BLOCKING_TIMEOUT_S, so a stalled peer occupies none.
@@ -13,7 +13,7 @@ import socket
 import struct
 import termios
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import islice
 from typing import TypeVar
@@ -28,8 +28,10 @@ LOW_WATER_BYTES = 2 * 2**20
 TCP_RECEIVE_AGE = struct.Struct("52xI")
 ZERO_INT = struct.pack("i", 0)
 NONBLOCKING_SEND_FLAGS = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL
+CONTINUED_SEND_FLAGS = socket.MSG_MORE | socket.MSG_NOSIGNAL
 
 ResultT = TypeVar("ResultT")
+Buffers = Iterable[bytes | memoryview]
 
 
 class SocketChannel:
@@ -53,10 +55,14 @@ class SocketChannel:
         self._queue: deque[memoryview] = deque()
         self._is_closed = False
         self._thread_count = 0
-        connected_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
-            connected_socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6)))
+        self._low_water_bytes = 1
+        self._configure_socket()
+        send_timeout = struct.pack("ll", 0, int(BLOCKING_TIMEOUT_S * 1e6))
+        connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, send_timeout)
         self._watch_readable()
+
+    def _configure_socket(self) -> None:
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
     def send_buffers(self, buffers: list[bytes | memoryview]) -> None:
         was_idle, size = not self._queue, sum(map(len, buffers))
@@ -68,18 +74,28 @@ class SocketChannel:
                 discard_prefix(self._queue, sent_size)
                 self._send_queue()
 
-    def receive_bytes(self, buffer: memoryview, flags: int = socket.MSG_DONTWAIT) -> int:
+    def receive_bytes(self, buffer: memoryview) -> int:
         """Return the number of bytes received into `buffer`, which may be 0."""
         try:
-            if byte_count := self.socket.recv_into(buffer, 0, flags):
+            if byte_count := self._receive_available(buffer):
                 return byte_count
         except BlockingIOError:
             return 0
         raise ConnectionError("closed by the peer")
 
+    def wait_readable(self, expected_size: int) -> None:
+        """Block until a large part of the `expected_size` next bytes has arrived, or for BLOCKING_TIMEOUT_S.
+
+        So a thread wakes once per LOW_WATER_BYTES, and not once per packet. It must reset the mark before it returns.
+        """
+        self.set_low_water_mark(min(expected_size, LOW_WATER_BYTES))
+        self._wait_ready(select.POLLIN)
+
     def set_low_water_mark(self, byte_count: int) -> None:
         """The socket counts as readable only with `byte_count` unread bytes, or once the peer has closed it."""
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+        if byte_count != self._low_water_bytes:
+            self._low_water_bytes = byte_count
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def has_unread_bytes(self) -> bool:
         return fcntl.ioctl(self._descriptor, termios.FIONREAD, ZERO_INT) != ZERO_INT
@@ -94,10 +110,8 @@ class SocketChannel:
         if code := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
             raise OSError(code, os.strerror(code))
 
-    def receive_bulk(
-        self, buffer: memoryview, decode: Callable[[int], ResultT], on_result: Callable[[ResultT], None]
-    ) -> None:
-        """In a thread, fill a prefix of `buffer` and call `decode` with its size. Then call `on_result` on the loop."""
+    def receive_in_thread(self, receive: Callable[[], ResultT], on_result: Callable[[ResultT], None]) -> None:
+        """Call `receive` in a thread, and then `on_result` on the loop. `on_readable` is not called in between."""
 
         def finish_receive(result: ResultT) -> None:
             self.is_receiving_in_thread = False
@@ -106,7 +120,7 @@ class SocketChannel:
 
         self.is_receiving_in_thread = True
         self._loop.remove_reader(self._descriptor)
-        self._run_in_thread(lambda: decode(self._fill_buffer(buffer)), finish_receive)
+        self._run_in_thread(receive, finish_receive)
 
     def close(self) -> None:
         """Discard the queue. The descriptor stays open while a thread uses it, so that it is not reused."""
@@ -119,7 +133,16 @@ class SocketChannel:
             with contextlib.suppress(OSError):
                 self.socket.shutdown(socket.SHUT_RDWR)
         else:
-            self.socket.close()
+            self._close_socket()
+
+    def _close_socket(self) -> None:
+        self.socket.close()
+
+    def _receive_available(self, buffer: memoryview) -> int:
+        return self.socket.recv_into(buffer, 0, socket.MSG_DONTWAIT)
+
+    def _send_message(self, buffers: Buffers, flags: int) -> int:
+        return self.socket.sendmsg(buffers, (), flags)
 
     def _watch_readable(self) -> None:
         self._loop.add_reader(self._descriptor, self._on_readable)
@@ -131,19 +154,9 @@ class SocketChannel:
         poller.register(self._descriptor, event)
         return bool(poller.poll(BLOCKING_TIMEOUT_S * 1000))
 
-    def _fill_buffer(self, buffer: memoryview) -> int:
-        """The thread wakes once per LOW_WATER_BYTES instead of once per packet, and returns to show its progress."""
-        self.set_low_water_mark(min(len(buffer), LOW_WATER_BYTES))
-        head = buffer[:-LOW_WATER_BYTES]
-        byte_count = self.receive_bytes(head, socket.MSG_WAITALL) if head else 0
-        self._wait_ready(select.POLLIN)
-        byte_count += self.receive_bytes(buffer[byte_count:])
-        self.set_low_water_mark(1)
-        return byte_count
-
-    def _send_available(self, buffers: list[bytes | memoryview] | list[memoryview]) -> int:
+    def _send_available(self, buffers: Buffers) -> int:
         try:
-            return self.socket.sendmsg(buffers, (), NONBLOCKING_SEND_FLAGS)
+            return self._send_message(buffers, NONBLOCKING_SEND_FLAGS)
         except BlockingIOError:
             return 0
         except OSError as error:
@@ -161,19 +174,20 @@ class SocketChannel:
 
     def _send_bulk(self, buffers: list[memoryview]) -> int:
         sent_size = expected_size = 0
-        for group in group_file_spans(buffers):
+        groups = group_file_spans(buffers)
+        for group in groups:
             expected_size += group.size if isinstance(group, FileSpan) else sum(map(len, group))
             while sent_size < expected_size:
                 with contextlib.suppress(BlockingIOError):
-                    sent_size += self._send_suffix(group, expected_size - sent_size)
+                    sent_size += self._send_suffix(group, expected_size - sent_size, is_last=group is groups[-1])
                 if sent_size < expected_size and not self._wait_ready(select.POLLOUT):
                     return sent_size
         return sent_size
 
-    def _send_suffix(self, group: FileSpan | deque[memoryview], size: int) -> int:
+    def _send_suffix(self, group: FileSpan | deque[memoryview], size: int, is_last: bool) -> int:
         if isinstance(group, FileSpan):
-            return os.sendfile(self._descriptor, group.descriptor, group.offset + group.size - size, size)
-        sent_size = self.socket.sendmsg(group, (), socket.MSG_NOSIGNAL)
+            return os.sendfile(self._descriptor, group.file.descriptor, group.offset + group.size - size, size)
+        sent_size = self._send_message(group, socket.MSG_NOSIGNAL if is_last else CONTINUED_SEND_FLAGS)
         discard_prefix(group, sent_size)
         return sent_size
 
@@ -194,9 +208,11 @@ class SocketChannel:
         def finish_call(future: asyncio.Future[ResultT]) -> None:
             self._thread_count -= 1
             try:
-                result = future.result()
-                if not self._is_closed:
-                    on_result(result)
+                # Raising the error here would make a reference cycle, which would keep the call's buffers.
+                if isinstance(failure := future.exception(), OSError | FrameError):
+                    self._on_error(failure)
+                elif not self._is_closed:
+                    on_result(future.result())
             except (OSError, FrameError) as error:
                 self._on_error(error)
             if self._is_closed:

@@ -4,9 +4,10 @@ import asyncio
 import logging
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
+
+from msgspec import Struct
 
 from runctl.protocol.base import Done, Message, Refusal, ReplyT, Request
 from runctl.transport.errors import FrameError, RefusedError, UnreachableError
@@ -22,16 +23,20 @@ UNSUPPORTED = "unsupported"
 INTERNAL_ERROR = "internal_error"
 KEEPALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVALS = 3
-# An interval in which a connection of an idle-tolerant Router was not used counts as this fraction of one.
-IDLE_INTERVAL_WEIGHT = 0.25
+# A connection pings after this many silent intervals, and an unused one of an idle-tolerant Router after the second.
+PING_INTERVAL_COUNT = 2
+IDLE_PING_INTERVAL_COUNT = 8
 
 
 class Router:
     """Maps message types to handlers, which are called synchronously in arrival order."""
 
-    def __init__(self, *, tolerates_idle_peers: bool = False) -> None:
-        """With `tolerates_idle_peers`, an unused connection pings less often, and so notices a dead peer later."""
+    def __init__(
+        self, *, tolerates_idle_peers: bool = False, idle_interval_count: int = IDLE_PING_INTERVAL_COUNT
+    ) -> None:
+        """With `tolerates_idle_peers`, an unused connection pings only after `idle_interval_count` intervals."""
         self.tolerates_idle_peers = tolerates_idle_peers
+        self.idle_interval_weight = PING_INTERVAL_COUNT / idle_interval_count
         self._handlers: dict[type[Message], Callable[[Connection, Any], HandlerResult]] = {}
 
     def add(self, message_type: type[MessageT], handler: Callable[["Connection", MessageT], HandlerResult]) -> None:
@@ -44,8 +49,7 @@ class Router:
         raise RefusedError(f"this process does not handle {type(message).__name__}", UNSUPPORTED)
 
 
-@dataclass(slots=True)
-class PendingCall:
+class PendingCall(Struct):
     future: asyncio.Future[Any]
     request_type: type
     timeout_s: float
@@ -84,6 +88,11 @@ class Connection(ABC):
 
     @abstractmethod
     def _close_channel(self) -> None: ...
+
+    @property
+    def unsent_bytes(self) -> int:
+        """The size of the frames that the kernel does not have yet."""
+        return 0
 
     @property
     def send_delay_s(self) -> float:
@@ -207,14 +216,14 @@ class Connection(ABC):
         if self.is_closed:
             return
         # Counting intervals, not seconds, discounts a stall of this process.
-        self._silent_intervals += IDLE_INTERVAL_WEIGHT if self._is_idle and not self._calls else 1
+        self._silent_intervals += self._router.idle_interval_weight if self._is_idle and not self._calls else 1
         if self._silent_intervals >= MAX_SILENT_INTERVALS + 1:
             self.close(f"the peer was silent for {MAX_SILENT_INTERVALS * self.keepalive_interval_s:g} s")
             return
         self._next_check_time = self._schedule_silence_check()
         for call_id, call in self._calls.items():
             self._start_timer_if_due(call_id, call)
-        if self._silent_intervals >= 2:
+        if self._silent_intervals >= PING_INTERVAL_COUNT:
             self._is_idle = False
             self._transmit(FrameKind.PING, 0, None)
 

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import hmac
 import socket
+import struct
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -17,6 +19,10 @@ from runctl.transport.network import get_address_family
 MAX_DATAGRAM_BYTES = 16384
 RECEIVE_BUFFER_BYTES = 4 * 2**20
 MAX_BATCH_SIZE = 10_000
+# Linux's option, which Python does not name, and the `struct timespec` that it adds to each datagram.
+SO_TIMESTAMPNS = 35
+TIMESTAMP = struct.Struct("ll")
+_TIMESTAMP_SPACE = socket.CMSG_SPACE(TIMESTAMP.size)
 # It enters each MAC, so that a daemon with another protocol, to which no connection is possible, counts as down.
 _VERSION_PREFIX = bytes([DAEMON_PROTOCOL_VERSION])
 
@@ -43,7 +49,10 @@ class UdpListener:
         self._keys = keys
         self._socket = socket.socket(get_address_family(address), socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        self._socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self._socket.bind(address)
+        # When the queue was last found empty.
+        self._empty_time = time.monotonic()
 
     def receive_datagrams(self) -> list[Message]:
         messages = []
@@ -51,6 +60,20 @@ class UdpListener:
             for _ in range(MAX_BATCH_SIZE):
                 if message := decode_datagram(self._keys, self._socket.recv(MAX_DATAGRAM_BYTES)):
                     messages.append(message)
+        return messages
+
+    def receive_aged_datagrams(self) -> list[tuple[Message, float]]:
+        """The timestamps are of the wall clock. A step of that cannot put an arrival before the previous call."""
+        messages, call_time = [], time.monotonic()
+        try:
+            for _ in range(MAX_BATCH_SIZE):
+                datagram, [(_, _, stamp)], _, _ = self._socket.recvmsg(MAX_DATAGRAM_BYTES, _TIMESTAMP_SPACE)
+                if message := decode_datagram(self._keys, datagram):
+                    seconds, nanoseconds = TIMESTAMP.unpack(stamp)
+                    age_s = time.time() - seconds - nanoseconds / 1e9
+                    messages.append((message, max(0.0, min(age_s, time.monotonic() - self._empty_time))))
+        except BlockingIOError:
+            self._empty_time = call_time
         return messages
 
     def close(self) -> None:

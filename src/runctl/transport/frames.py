@@ -10,11 +10,12 @@ import hmac
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
+from functools import lru_cache
 
 from msgspec import Struct
 
 from runctl.protocol.base import MESSAGE_TYPES
-from runctl.transport.buffers import BULK_BYTES, acquire_buffer
+from runctl.transport.buffers import BULK_BYTES
 from runctl.transport.errors import FrameError
 
 # header_size, body_size, type_code, call_id, kind
@@ -30,6 +31,8 @@ class FrameKind(IntEnum):
     REPLY = 2
     PING = 3
     PONG = 4
+    # On a local connection: the next frame refers to `call_id` shared files.
+    FILES = 5
 
 
 class Frame(Struct, gc=False):
@@ -38,14 +41,22 @@ class Frame(Struct, gc=False):
     type_code: int
     header: memoryview
     body: memoryview
+    # The bytes of a bulk body that follow `body` in the stream. The caller receives them, not the parser.
+    missing_size: int
 
 
-def start_mac(key: bytes, content: bytes = b"") -> hashlib.blake2b:
-    return hashlib.blake2b(content, key=key, digest_size=MAC_SIZE)
+def start_mac(key: bytes) -> hashlib.blake2b:
+    return hashlib.blake2b(key=key, digest_size=MAC_SIZE)
+
+
+# Keying a MAC costs as much as a small datagram does.
+_get_keyed_mac = lru_cache(8)(start_mac)
 
 
 def compute_mac(key: bytes, content: bytes) -> bytes:
-    return start_mac(key, content).digest()
+    mac = _get_keyed_mac(key).copy()
+    mac.update(content)
+    return mac.digest()
 
 
 def _is_confidential(type_code: int) -> bool:
@@ -80,8 +91,6 @@ class FrameWriter(FrameAuthenticator):
         self, kind: int, call_id: int, type_code: int, header: bytes, buffers: list[memoryview]
     ) -> list[bytes | memoryview]:
         body_size = sum(map(len, buffers)) if buffers else 0
-        if len(header) + body_size > MAX_FRAME_BYTES:
-            raise FrameError(f"frame size={len(header) + body_size} exceeds the limit of {MAX_FRAME_BYTES} bytes")
         if _is_confidential(type_code):
             header = self._apply_cipher(self._sequence, header)
         prefix = PREFIX.pack(len(header), body_size, type_code, call_id, kind)
@@ -89,19 +98,17 @@ class FrameWriter(FrameAuthenticator):
 
 
 class FrameReader(FrameAuthenticator):
-    """An incremental parser. The remainder of a large frame is received directly into its final buffer."""
+    """An incremental parser. The remainder of a frame is received directly into its final buffer."""
 
-    def __init__(self, key: bytes, is_relay: bool = False) -> None:
+    def __init__(self, key: bytes) -> None:
         super().__init__(key)
-        self._is_relay = is_relay
         self._partial_prefix = b""
         self._partial_frame = memoryview(b"")
         # The unfilled end of the partial frame. Receive into it, then call `advance_frame`.
         self.unfilled = memoryview(b"")
-        self.is_receiving_bulk = False
 
     def parse_frames(self, received: memoryview) -> Iterator[Frame]:
-        """Yield the complete frames in `received`. Call this only while `unfilled` is empty."""
+        """Yield the frames in `received`, and a bulk frame with its header. `unfilled` must be empty."""
         data = memoryview(self._partial_prefix + received)
         self._partial_prefix = b""
         while len(data) >= PREFIX.size:
@@ -111,18 +118,14 @@ class FrameReader(FrameAuthenticator):
             if header_size + body_size > limit:
                 raise FrameError(f"frame size={header_size + body_size} exceeds the limit of {limit} bytes")
             size = HEADER_OFFSET + header_size + body_size
-            if size == len(data):
-                yield self._verify_frame(data)
-                return
-            if size > len(data):
-                self.is_receiving_bulk = body_size >= BULK_BYTES
-                self._partial_frame = (
-                    acquire_buffer(size, size - body_size, is_memory_file=self._is_relay)
-                    if self.is_receiving_bulk
-                    else memoryview(bytearray(size))
-                )
+            required_size = size - body_size if body_size >= BULK_BYTES else size
+            if len(data) < required_size:
+                self._partial_frame = memoryview(bytearray(required_size))
                 self._partial_frame[: len(data)] = data
                 self.unfilled = self._partial_frame[len(data) :]
+                return
+            if len(data) <= size:
+                yield self._verify_frame(data)
                 return
             yield self._verify_frame(data[:size])
             data = data[size:]
@@ -132,12 +135,12 @@ class FrameReader(FrameAuthenticator):
         """Account for `byte_count` bytes received into `unfilled`, and yield the frame if they complete it."""
         self.unfilled = self.unfilled[byte_count:]
         if not self.unfilled:
-            frame, self.is_receiving_bulk = self._partial_frame, False
+            frame = self._partial_frame
             self._partial_frame = self.unfilled = memoryview(b"")
             yield self._verify_frame(frame)
 
     def _verify_frame(self, data: memoryview) -> Frame:
-        header_size, _, type_code, call_id, kind = PREFIX.unpack_from(data)
+        header_size, body_size, type_code, call_id, kind = PREFIX.unpack_from(data)
         body_offset = HEADER_OFFSET + header_size
         header = data[HEADER_OFFSET:body_offset]
         if not hmac.compare_digest(
@@ -146,4 +149,4 @@ class FrameReader(FrameAuthenticator):
             raise FrameError(f"frame sequence={self._sequence - 1} has a wrong MAC")
         if _is_confidential(type_code):
             header = memoryview(self._apply_cipher(self._sequence - 1, header))
-        return Frame(kind, call_id, type_code, header, data[body_offset:])
+        return Frame(kind, call_id, type_code, header, data[body_offset:], body_offset + body_size - len(data))

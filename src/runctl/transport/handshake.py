@@ -18,7 +18,7 @@ MAGIC = b"RCTL"
 # The daemons are upgraded together, but the front-ends are not, so the two protocols have separate versions.
 FRONTEND_PROTOCOL_VERSION = 1
 # Releases 0.1.0 and 0.2.0 have version 1.
-DAEMON_PROTOCOL_VERSION = 3
+DAEMON_PROTOCOL_VERSION = 4
 
 
 def compute_key_id(key: bytes) -> bytes:
@@ -40,10 +40,11 @@ def check_version(hello: bytes, version: int) -> None:
     if magic != MAGIC:
         raise FrameError(f"the peer does not speak the runctl protocol: magic={magic!r}")
     if not min_version <= version <= max_version:
-        remedy = "; install the same release of runctl on all servers" if version == DAEMON_PROTOCOL_VERSION else ""
+        is_daemon = version == DAEMON_PROTOCOL_VERSION
+        remedy = "; install the same release of runctl on all servers, stop all their agents, and start them again"
         raise FrameError(
             f"the peer supports protocol versions {min_version} to {max_version}, "
-            f"but this release needs version {version}{remedy}"
+            f"but this release needs version {version}{remedy if is_daemon else ''}"
         )
 
 

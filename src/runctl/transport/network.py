@@ -17,6 +17,9 @@ class DatagramListener(Listener, Protocol):
     def receive_datagrams(self) -> list[Message]:
         """Return the queued datagrams without waiting."""
 
+    def receive_aged_datagrams(self) -> list[tuple[Message, float]]:
+        """Like `receive_datagrams`, each with the time since it reached this host."""
+
 
 class Network(Protocol):
     async def connect(self, address: Address, router: Router | None = None) -> Connection:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Mapping
+from operator import attrgetter
 
 from runctl.model.identifiers import Address
 from runctl.transport.buffers import BULK_BYTES
@@ -14,14 +15,23 @@ REDIAL_INTERVAL_S = 0.25
 MAX_STRIPE_COUNT = 4
 # A quicker connection is limited by CPU time, and more threads would only compete for the GIL.
 MIN_STRIPING_DELAY_S = 0.025
+# But one receiving thread takes only about 3 GB/s, so a real slot's messages do not queue behind each other.
+MIN_STRIPING_QUEUE_BYTES = 16 * 2**20
+
+
+_get_congestion = attrgetter("send_delay_s", "unsent_bytes")
+
+
+def _is_congested(connection: Connection) -> bool:
+    return connection.send_delay_s > MIN_STRIPING_DELAY_S or connection.unsent_bytes >= MIN_STRIPING_QUEUE_BYTES
 
 
 class StandingConnections:
-    def __init__(self, network: Network, on_change: Callable[[str], None]) -> None:
+    def __init__(self, network: Network, on_change: Callable[[str], None], router: Router | None = None) -> None:
         """`on_change` is called with the name of a peer whose connection has opened or closed."""
         self._network = network
         self._on_change = on_change
-        self._router = Router(tolerates_idle_peers=True)
+        self._router = router or Router(tolerates_idle_peers=True)
         self._dialers: dict[tuple[str, Address], asyncio.Task[None]] = {}
         self._connections: dict[str, Connection] = {}
         self._stripes: dict[Connection, tuple[PeerPool, Address]] = {}
@@ -43,10 +53,8 @@ class StandingConnections:
         if selected and byte_count >= BULK_BYTES:
             peers, address = self._stripes[selected]
             for index in range(1, MAX_STRIPE_COUNT):
-                if selected.send_delay_s > MIN_STRIPING_DELAY_S and (
-                    stripe := peers.get_parallel_pool(index).get_connection(address)
-                ):
-                    selected = stripe if stripe.send_delay_s < selected.send_delay_s else selected
+                if _is_congested(selected) and (stripe := peers.get_parallel_pool(index).get_connection(address)):
+                    selected = min(selected, stripe, key=_get_congestion)
         return selected
 
     async def _maintain_connection(self, name: str, address: Address) -> None:

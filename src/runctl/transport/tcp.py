@@ -1,4 +1,4 @@
-"""The real network: authenticated frames over TCP, and datagrams over UDP."""
+"""The real network: authenticated frames over TCP or a local socket, and datagrams over UDP."""
 
 import asyncio
 import contextlib
@@ -7,14 +7,15 @@ import random
 import socket
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from functools import partial
 
 from runctl.model.identifiers import Address
 from runctl.protocol.base import MESSAGE_TYPES, Message
 from runctl.transport.buffers import get_memory_file
+from runctl.transport.bulk import BulkReceiver
 from runctl.transport.channel import SocketChannel
-from runctl.transport.codec import decode_value, encode_value
+from runctl.transport.codec import SharedBlobs, decode_value, encode_value
 from runctl.transport.connection import Connection, Router
 from runctl.transport.datagrams import UdpListener, UdpSender, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, UnreachableError
@@ -28,6 +29,7 @@ from runctl.transport.handshake import (
     derive_session_key,
     find_key,
 )
+from runctl.transport.local import LocalChannel, build_local_name, connect_locally, is_same_user
 from runctl.transport.network import get_address_family
 from runctl.transport.threads import ThreadPool
 from runctl.transport.timers import SharedTimers
@@ -36,7 +38,9 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the kernel's first SYN retransmission, so that callers redial sooner than it would.
 CONNECT_TIMEOUT_S = 0.5
+# A connection closes if it has more to send than this, and is too slow for it. A fast slot's window can be larger.
 MAX_SEND_QUEUE_BYTES = 2 * MAX_FRAME_BYTES
+MAX_FULL_QUEUE_DELAY_S = 1.0
 SCRATCH_BYTES = 2**17
 # A polled connection wakes its process once this much is unread, so the sender never waits for a poll.
 MAX_POLLED_BYTES = 2**14
@@ -46,9 +50,6 @@ MAX_THREAD_COUNT = 64
 KEEPALIVE_GROUP_SIZE = 128
 # Larger than an archiver's read of 1 MiB fragments, so the link to the surface keeps the host's congestion control.
 BULK_FRAME_BYTES = 7 * 2**19
-
-# kind, call_id, message
-DecodedFrame = tuple[int, int, Message | None]
 
 
 def replace_bbr(connection: socket.socket) -> None:
@@ -76,14 +77,6 @@ async def connect_socket(address: Address) -> socket.socket:
     raise failure
 
 
-def decode_frame(frame: Frame, with_checksums: bool = False) -> DecodedFrame:
-    message_type = MESSAGE_TYPES.get(frame.type_code)
-    message = (
-        decode_value(message_type, frame.header, frame.body, with_checksums=with_checksums) if message_type else None
-    )
-    return frame.kind, frame.call_id, message
-
-
 class TcpConnection(Connection):
     def __init__(
         self,
@@ -109,14 +102,19 @@ class TcpConnection(Connection):
         self._own_hello = self._peer_hello = b""
         self._reader: FrameReader | None = None
         self._writer: FrameWriter | None = None
+        # The frames that were received after the one that `_bulk_receiver` has, and wait for it.
+        self._frames: Iterator[Frame] = iter(())
+        self._bulk_receiver: BulkReceiver | None = None
+        self._next_file_count = 0
         self._handshake_ended = asyncio.Event()
         self._error_type = UnreachableError
         self._has_sent_bulk_frame = False
         # The kernel reads what was sent without a copy until the peer has it. A request's reply proves that, and for
-        # any other frame the PONG of a PING that follows it.
+        # any other frame the PONG of a PING that follows it. A local peer reads a request's files until it replies.
         self._pinned_by_call: dict[int, list[memoryview]] = {}
         self._pinned_by_ping: deque[list[memoryview]] = deque()
-        self._channel = SocketChannel(connected_socket, threads, self._handle_readable, self._handle_error)
+        channel_type = LocalChannel if connected_socket.family == socket.AF_UNIX else SocketChannel
+        self._channel = channel_type(connected_socket, threads, self._handle_readable, self._handle_error)
         if is_client:
             self._send_hello(self._keys[0])
 
@@ -124,6 +122,10 @@ class TcpConnection(Connection):
         await self._handshake_ended.wait()
         if self.is_closed:
             raise self._error_type(f"cannot connect to {address}: {self.close_reason}")
+
+    @property
+    def unsent_bytes(self) -> int:
+        return self._channel.queued_bytes
 
     @property
     def send_delay_s(self) -> float:
@@ -146,38 +148,57 @@ class TcpConnection(Connection):
         try:
             if reader is None:
                 self._receive_hello()
-            elif not reader.unfilled:
-                for frame in reader.parse_frames(self._scratch[: channel.receive_bytes(self._scratch)]):
-                    self._handle_frame(decode_frame(frame))
-            elif not reader.is_receiving_bulk:
-                self._handle_frame(self._advance_frame(channel.receive_bytes(reader.unfilled)))
-            if self.is_closed:
-                return
-            channel.check_error()
-            if reader and reader.is_receiving_bulk:
-                channel.receive_bulk(reader.unfilled, self._advance_frame, self._handle_frame)
+            elif self._bulk_receiver:
+                channel.receive_in_thread(self._bulk_receiver.receive_segments, self._handle_bulk_progress)
+            elif reader.unfilled:
+                self._frames = reader.advance_frame(channel.receive_bytes(reader.unfilled))
+                self._handle_frames()
+                if reader.unfilled and self._handshake_ended.is_set():
+                    self._record_partial_frame()
+            else:
+                self._frames = reader.parse_frames(self._scratch[: channel.receive_bytes(self._scratch)])
+                self._handle_frames()
+            if not self.is_closed:
+                channel.check_error()
         except (OSError, FrameError) as error:
             self._handle_error(error)
 
-    def _advance_frame(self, byte_count: int) -> DecodedFrame | None:
-        """For a bulk frame, this runs in a thread."""
-        assert self._reader
-        frame = next(self._reader.advance_frame(byte_count), None)
-        return decode_frame(frame, with_checksums=True) if frame else None
+    def _handle_frames(self) -> None:
+        """Stop at a frame that needs a thread, so that handlers are still called in arrival order."""
+        channel = self._channel
+        for frame in self._frames:
+            if self.is_closed:
+                return
+            if frame.missing_size or self._next_file_count:
+                file_count, self._next_file_count = self._next_file_count, 0
+                descriptors = channel.take_descriptors(file_count) if isinstance(channel, LocalChannel) else []
+                self._bulk_receiver = BulkReceiver(frame, descriptors, channel, self._is_relay)
+                channel.receive_in_thread(self._bulk_receiver.receive_segments, self._handle_bulk_progress)
+                return
+            if message_type := MESSAGE_TYPES.get(frame.type_code):
+                self._handle_message(frame, decode_value(message_type, frame.header, frame.body))
+            elif frame.kind == FrameKind.FILES:
+                self._next_file_count = frame.call_id
+            else:
+                self._handle_message(frame, None)
 
-    def _handle_frame(self, frame: DecodedFrame | None) -> None:
-        """None means that a part of a frame has arrived."""
-        if frame is None:
-            if self._handshake_ended.is_set():
-                self._record_partial_frame()
-        elif not self.is_closed:
-            if frame[2] is None:
-                self._handshake_ended.set()
-                if frame[0] == FrameKind.PONG and self._pinned_by_ping:
-                    self._pinned_by_ping.popleft()
-            if self._pinned_by_call and frame[0] == FrameKind.REPLY:
-                self._pinned_by_call.pop(frame[1], None)
-            self._receive(*frame)
+    def _handle_bulk_progress(self, is_complete: bool) -> None:
+        assert self._bulk_receiver
+        if is_complete:
+            receiver, self._bulk_receiver = self._bulk_receiver, None
+            self._handle_message(receiver.frame, receiver.message)
+            self._handle_frames()
+        else:
+            self._record_partial_frame()
+
+    def _handle_message(self, frame: Frame, message: Message | None) -> None:
+        if message is None:
+            self._handshake_ended.set()
+            if frame.kind == FrameKind.PONG and self._pinned_by_ping:
+                self._pinned_by_ping.popleft()
+        if self._pinned_by_call and frame.kind == FrameKind.REPLY:
+            self._pinned_by_call.pop(frame.call_id, None)
+        self._receive(frame.kind, frame.call_id, message)
 
     def _handle_error(self, error: OSError | FrameError) -> None:
         if isinstance(error, OSError):
@@ -209,30 +230,38 @@ class TcpConnection(Connection):
         own, peer = self._own_hello, self._peer_hello
         self._writer = FrameWriter(derive_session_key(key, own, peer, is_from_client=self._is_client))
         self._transmit(FrameKind.PING, 0, None)
-        return FrameReader(derive_session_key(key, peer, own, is_from_client=not self._is_client), self._is_relay)
+        return FrameReader(derive_session_key(key, peer, own, is_from_client=not self._is_client))
 
     def _transmit(self, kind: FrameKind, call_id: int, message: Message | None) -> None:
         if self._writer is None or self.is_closed:
             return
-        if self._channel.queued_bytes > MAX_SEND_QUEUE_BYTES:
+        if self._channel.queued_bytes > MAX_SEND_QUEUE_BYTES and self.send_delay_s > MAX_FULL_QUEUE_DELAY_S:
             self.close(f"the peer left more than {MAX_SEND_QUEUE_BYTES} bytes unread")
             return
-        header, buffers = encode_value(message) if message else (b"", [])
-        frames = self._writer.build_frame(kind, call_id, message.type_code if message else 0, header, buffers)
-        if buffers:
-            body_size = sum(map(len, buffers))
-            if body_size >= BULK_FRAME_BYTES and not self._has_sent_bulk_frame:
-                self._has_sent_bulk_frame = True
-                replace_bbr(self._channel.socket)
-            is_pinned = any(map(get_memory_file, buffers))
-            if is_pinned and kind is FrameKind.REQUEST:
-                self._pinned_by_call[call_id] = buffers
-            elif is_pinned:
-                frames += self._writer.build_frame(FrameKind.PING, 0, 0, b"", [])
-                self._pinned_by_ping.append(buffers)
+        channel = self._channel
+        shared = SharedBlobs() if kind is FrameKind.REQUEST and isinstance(channel, LocalChannel) else None
+        header, buffers = encode_value(message, shared) if message else (b"", [])
+        body_size = sum(map(len, buffers)) if buffers else 0
+        if len(header) + body_size > MAX_FRAME_BYTES:
+            raise FrameError(f"frame size={len(header) + body_size} exceeds the limit of {MAX_FRAME_BYTES} bytes")
+        frames: list[bytes | memoryview] = []
+        pinned = buffers if buffers and any(map(get_memory_file, buffers)) else []
+        if shared and shared.files and isinstance(channel, LocalChannel):
+            channel.send_files(shared.files)
+            frames += self._writer.build_frame(FrameKind.FILES, len(shared.files), 0, b"", [])
+            pinned = pinned + shared.views
+        frames += self._writer.build_frame(kind, call_id, message.type_code if message else 0, header, buffers)
+        if body_size >= BULK_FRAME_BYTES and not self._has_sent_bulk_frame:
+            self._has_sent_bulk_frame = True
+            replace_bbr(channel.socket)
+        if pinned and kind is FrameKind.REQUEST:
+            self._pinned_by_call[call_id] = pinned
+        elif pinned:
+            frames += self._writer.build_frame(FrameKind.PING, 0, 0, b"", [])
+            self._pinned_by_ping.append(pinned)
         elif kind is FrameKind.PING:
             self._pinned_by_ping.append([])
-        self._channel.send_buffers(frames)
+        channel.send_buffers(frames)
 
     def _schedule_silence_check(self) -> float:
         return self._timers.schedule_callback(self._check_silence, self.keepalive_interval_s, self._timer_group_index)
@@ -244,38 +273,48 @@ class TcpConnection(Connection):
                 file.is_reusable = False
         self._pinned_by_call.clear()
         self._pinned_by_ping.clear()
+        self._bulk_receiver = None
         self._handshake_ended.set()
 
 
 class TcpListener:
-    def __init__(self, server: socket.socket, create_connection: Callable[[socket.socket], TcpConnection]) -> None:
-        self._server = server
+    def __init__(
+        self, servers: list[socket.socket], create_connection: Callable[[socket.socket], TcpConnection]
+    ) -> None:
+        """The first of `servers` is the TCP socket."""
+        self._servers = servers
         self._create_connection = create_connection
         self._connections: weakref.WeakSet[TcpConnection] = weakref.WeakSet()
         self._loop = asyncio.get_running_loop()
-        self.address = Address(*server.getsockname()[:2])
-        server.setblocking(False)
-        self._start_accepting()
+        self.address = Address(*servers[0].getsockname()[:2])
+        for server in servers:
+            server.setblocking(False)
+            self._start_accepting(server)
 
-    def _start_accepting(self) -> None:
-        if self._server.fileno() >= 0:
-            self._loop.add_reader(self._server.fileno(), self._accept_connections)
+    def _start_accepting(self, server: socket.socket) -> None:
+        if server.fileno() >= 0:
+            self._loop.add_reader(server.fileno(), self._accept_connections, server)
 
-    def _accept_connections(self) -> None:
+    def _accept_connections(self, server: socket.socket) -> None:
         try:
             for _ in range(LISTEN_BACKLOG):
-                self._connections.add(self._create_connection(self._server.accept()[0]))
+                accepted = server.accept()[0]
+                if accepted.family != socket.AF_UNIX or is_same_user(accepted):
+                    self._connections.add(self._create_connection(accepted))
+                else:
+                    accepted.close()
         except (BlockingIOError, ConnectionAbortedError):
             pass
         except OSError as error:
             logger.warning("cannot accept a connection on %s: %s", self.address, error)
-            self._loop.remove_reader(self._server.fileno())
-            self._loop.call_later(CONNECT_TIMEOUT_S, self._start_accepting)
+            self._loop.remove_reader(server.fileno())
+            self._loop.call_later(CONNECT_TIMEOUT_S, self._start_accepting, server)
 
     def close(self) -> None:
-        if self._server.fileno() >= 0:
-            self._loop.remove_reader(self._server.fileno())
-            self._server.close()
+        for server in self._servers:
+            if server.fileno() >= 0:
+                self._loop.remove_reader(server.fileno())
+                server.close()
         for connection in list(self._connections):
             connection.close()
 
@@ -285,10 +324,24 @@ class TcpNetwork:
 
     protocol_version = DAEMON_PROTOCOL_VERSION
 
-    def __init__(self, keys: Sequence[bytes], *, is_relay: bool = False, timer_phase_s: float | None = None) -> None:
-        """A relay passes bulk data on: it receives into memory files, which it sends without a copy or pacing."""
+    def __init__(
+        self,
+        keys: Sequence[bytes],
+        *,
+        is_relay: bool = False,
+        local_hosts: Container[str] = (),
+        listens_locally: bool = False,
+        timer_phase_s: float | None = None,
+    ) -> None:
+        """A relay passes bulk data on: it receives into memory files, which it sends without a copy or pacing.
+
+        A connection to one of `local_hosts` uses a local socket if the listener's network has `listens_locally`. That
+        listener's handlers must not read a request's Blobs after their reply, because the sender then reuses them.
+        """
         self._keys = list(keys)
         self._is_relay = is_relay
+        self._local_hosts = local_hosts
+        self._listens_locally = listens_locally
         self._scratch = memoryview(bytearray(SCRATCH_BYTES))
         self._threads = ThreadPool(MAX_THREAD_COUNT, "transport")
         self._timers = SharedTimers(random.random() if timer_phase_s is None else timer_phase_s)
@@ -297,7 +350,8 @@ class TcpNetwork:
     async def connect(self, address: Address, router: Router | None = None) -> TcpConnection:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                connected_socket = await connect_socket(address)
+                local_socket = connect_locally(address) if address.host in self._local_hosts else None
+                connected_socket = local_socket or await connect_socket(address)
         except OSError as error:
             raise UnreachableError(f"cannot connect to {address}: {str(error) or 'timed out'}") from error
         connection = self._create_connection(connected_socket, router or Router(), is_client=True)
@@ -312,7 +366,14 @@ class TcpNetwork:
         server = socket.create_server(address, family=get_address_family(address), backlog=LISTEN_BACKLOG)
         if self._is_relay:
             replace_bbr(server)
-        return TcpListener(server, partial(self._create_connection, router=router, is_client=False))
+        servers = [server]
+        if self._listens_locally:
+            name = build_local_name(Address(address.host, server.getsockname()[1]))
+            try:
+                servers.append(socket.create_server(name, family=socket.AF_UNIX, backlog=LISTEN_BACKLOG))
+            except OSError as error:
+                logger.warning("this server's writers will reach address=%s over TCP: %s", address, error)
+        return TcpListener(servers, partial(self._create_connection, router=router, is_client=False))
 
     def _create_connection(self, connected_socket: socket.socket, router: Router, is_client: bool) -> TcpConnection:
         connection = TcpConnection(
@@ -328,7 +389,8 @@ class TcpNetwork:
         )
         # The peer may have reset the connection already.
         with contextlib.suppress(OSError):
-            connection.peer_host = connected_socket.getpeername()[0]
+            if connected_socket.family != socket.AF_UNIX:
+                connection.peer_host = connected_socket.getpeername()[0]
         return connection
 
     def listen_datagrams(self, address: Address) -> UdpListener:

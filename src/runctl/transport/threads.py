@@ -10,6 +10,14 @@ from typing import Any, TypeVar
 ResultT = TypeVar("ResultT")
 
 
+def _run_call(call: Callable[[], object]) -> tuple[object, Exception | None]:
+    """An error refers to this frame. If the frame referred to the future, that cycle would keep the call's buffers."""
+    try:
+        return call(), None
+    except Exception as error:
+        return None, error
+
+
 class ThreadPool:
     """Threads start on demand. Only the event loop's thread may call the methods."""
 
@@ -39,18 +47,13 @@ class ThreadPool:
 
     def _run_calls(self) -> None:
         while submitted := self._calls.get():
-            self._run_call(*submitted)
+            call, future = submitted
+            outcome = _run_call(call)
+            # The loop may have been closed.
+            with contextlib.suppress(RuntimeError):
+                future.get_loop().call_soon_threadsafe(self._finish_call, future, *outcome)
             # An idle thread must not keep the call's buffers.
-            del submitted
-
-    def _run_call(self, call: Callable[[], Any], future: asyncio.Future[Any]) -> None:
-        try:
-            outcome: tuple[object, Exception | None] = call(), None
-        except Exception as error:
-            outcome = None, error
-        # The loop may have been closed.
-        with contextlib.suppress(RuntimeError):
-            future.get_loop().call_soon_threadsafe(self._finish_call, future, *outcome)
+            del submitted, call, future, outcome
 
     def _finish_call(self, future: asyncio.Future[Any], result: object, error: Exception | None) -> None:
         self._pending_count -= 1

@@ -7,8 +7,7 @@ those checks woke it more often than anything else between runs.
 import asyncio
 from collections.abc import Callable
 
-# The golden ratio spreads the phases of consecutive integers evenly.
-PHASE_STEP = 0.618034
+from runctl.model.timing import PHASE_STEP
 
 
 def derive_timer_phase(incarnation: int) -> float:

@@ -70,7 +70,9 @@ def test_every_tcp_listener_refuses_a_peer_without_credentials(cluster):
 def test_every_udp_listener_ignores_heartbeats_without_the_cluster_key(cluster):
     processes = [process for process in cluster.list_processes() if process.kind != "simulator"]
     addresses = {address for process in processes for address in list_listeners(process.pid, "udp")}
-    assert addresses == {node.address for node in cluster.spec.list_nodes(NodeKind.CONTROLLER)}
+    listening_nodes = [*cluster.spec.list_nodes(NodeKind.CONTROLLER), *cluster.spec.list_nodes(NodeKind.READOUT)]
+    assert addresses == {node.address for node in listening_nodes}
+    writer_pids = {process.pid for process in processes if process.kind == "readout"}
     node = cluster.spec.list_nodes(NodeKind.ARCHIVER)[-1]
 
     def get_server_state():
@@ -92,6 +94,7 @@ def test_every_udp_listener_ignores_heartbeats_without_the_cluster_key(cluster):
     assert collect_states_during_heartbeats(FRONTEND_KEY_FILE) == {"down"}
     # The same datagrams with the cluster key are accepted, so the first result is due to authentication.
     assert "ready" in collect_states_during_heartbeats(CLUSTER_KEY_FILE)
+    assert writer_pids == {process.pid for process in cluster.list_processes() if process.kind == "readout"}
     cluster.restore(f"server/{node.server.name}")
     cluster.wait_until_healthy()
 

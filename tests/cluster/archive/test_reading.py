@@ -105,6 +105,8 @@ def test_export_filters_by_module_slot_and_time(cluster, paused_run, tmp_path):
         ("--run {run} --module m3", "unknown module"),
         ("--run {run} --to 2001-01-01", "has no tick of run"),
         ("--run {run} --from yesterday", "yesterday"),
+        ("--dump newest", "a number or `latest`"),
+        ("--run {run} --first 0", "above 0"),
     ],
 )
 def test_bad_selection_is_refused_and_writes_nothing(cluster, paused_run, tmp_path, arguments, expected):
@@ -124,6 +126,19 @@ def test_export_of_a_dump_in_progress_says_that_ticks_are_pending(cluster, tmp_p
     for records in logs.values():
         assert_tiling(records, dump.start_tick, dump.stop_tick)
         assert records[-1][2] == "pending"
+
+
+def test_export_waits_for_the_first_seconds_of_the_latest_dump(cluster, tmp_path):
+    dump = send_numbered_alert(cluster.client, "second drill", is_drill=True)
+    first_s = cluster.spec.dump.pretrigger_s + 2
+    result = run_cli(cluster, "export", "--dump", "latest", "--first", first_s, "--wait", "--output", tmp_path)
+    cluster.client.cancel_drill(dump.number)
+    assert result.stderr == ""
+    logs = read_records(result.stdout.split())
+    assert len(logs) == 24
+    for records in logs.values():
+        assert_tiling(records, dump.start_tick, dump.start_tick + to_ticks(first_s))
+        assert "pending" not in [record[2] for record in records]
 
 
 def test_live_and_stalled_followers_get_every_fragment_across_a_handover(cluster, tmp_path):

@@ -2,14 +2,14 @@
 
 import dataclasses
 
-import pytest
-
 from runctl.api.schemas.data import DataSelection
 from runctl.model.ticks import to_ticks
+from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.profiles import PROFILES, build_profile
 from tests.cluster.archive.test_retention import wait_until_trimmed
 from tests.support.archive import assert_tiling, list_surface_paths, read_records, wait_until_archived
 from tests.support.progress import wait_until_saved
+from tests.support.run_checks import wait_for_run
 from tests.support.waiting import wait_until
 
 
@@ -35,24 +35,31 @@ def test_other_archivers_take_over_the_work_of_a_slow_one(start_cluster):
     assert client.verify_data(DataSelection(run=run.number)).ok
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="if all archivers are short of CPU time, they never catch up, storage fills and the run loses data",
-)
-def test_run_loses_nothing_while_all_archivers_are_short_of_cpu_time(start_cluster):
+def test_storage_fills_while_all_archivers_are_slower_than_capture_and_the_loss_is_listed(start_cluster):
     profile = dataclasses.replace(PROFILES["small"], run_bytes_per_s=2e6)
     config = build_profile(profile, {"dump.duration_s": 0.1, "dump.pretrigger_s": 0})
     for server in (server for rack in config["sites"][0]["racks"] for server in rack["servers"]):
         server["disk_capacity_bytes"] = 10_000_000
     cluster = start_cluster(config)
-    client = cluster.client
+    client, archivers = cluster.client, ("process/archiver-surface-s1", "process/archiver-surface-s2")
+    cluster.inject_fault("slow-disk", *archivers, bytes_per_s=profile.run_bytes_per_s / 20)
     run = client.start_run()
-    cluster.inject_fault("slow-cpu", "process/archiver-surface-s1", "process/archiver-surface-s2", cpu_percent=1)
+    # The ring still holds every unsaved tick at the first alarm.
+    wait_until(lambda: {"storage_filling", "storage_full"} & {alarm.key for alarm in client.list_alarms()}, 120)
+    assert client.get_run(run.number).lost_ticks == 0
+    wait_until(lambda: client.get_run(run.number).lost_ticks, 120, interval_s=1)
+    wait_until(lambda: client.get_status().health == "degraded")
+    assert {gap.reason for gap in client.list_gaps(run.number)} - {"pending"} == {"storage_full"}
 
-    def find_decided_run():
-        is_over = (client.get_clock().present_tick or 0) > run.start_tick + to_ticks(60)
-        current_run = client.get_run(run.number)
-        return (is_over or current_run.lost_ticks) and current_run
-
-    assert wait_until(find_decided_run, 120, interval_s=1).lost_ticks == 0
+    # Capture resumes by itself once the archivers catch up.
+    cluster.restore(*archivers)
+    restore_tick = client.get_clock().present_tick
+    wait_until(lambda: all(slot.state == "capturing" for slot in client.list_slots()), 60)
+    wait_until_saved(cluster, restore_tick + to_ticks(1))
+    client.stop_run()
+    run = wait_for_run(cluster, run.number)
+    wait_until_trimmed(cluster)
+    verification = client.verify_data(DataSelection(run=run.number))
+    assert (verification.violations, verification.pending_ticks) == ([], 0)
+    assert verification.lost_ticks == client.get_run(run.number).lost_ticks
+    assert audit_cluster(cluster).violations == []

@@ -8,13 +8,13 @@ from playwright.sync_api import expect
 
 from runctl.api.schemas.tokens import Role
 from runctl.model.timing import derive_timing
-from tests.support.browser import find_button, requires_chromium, submit_token
+from tests.support.browser import find_button, requires_chromium, select_page, submit_token
 from tests.support.waiting import wait_until
 
 pytestmark = requires_chromium
 
-# The alarms that blame a failed component. A busy test machine adds true ones for slowness, such as controller_starved.
-FAILURE_KEY_PATTERN = re.compile(r"rack_down/.*|no_spare_capacity|controller_isolated|.*_unavailable")
+# The alarms that blame a failed component. A busy test machine adds true ones for slow disks.
+FAILURE_KEY_PATTERN = re.compile(r"rack_down/.*|no_spare_capacity|controller_(isolated|starved)|.*_unavailable")
 NONZERO_RATE = re.compile(r"[1-9].*B/s")
 RECORD_HEADLINES_SCRIPT = """() => {
   window.headlines = new Set();
@@ -80,6 +80,11 @@ def test_figures_of_a_cell_without_a_controller_are_unknown(cluster, page):
     for label in ("Start run", "Next run"):
         expect(find_button(page, label)).to_be_disabled()
     expect(find_button(page, "Stop run")).to_be_enabled()
+    expect(page.locator(".current-run")).to_contain_text(re.compile(r"Lost\s*unknown"))
+    select_page(page, "Slots")
+    for label in ("Move", "Rebalance"):
+        expect(find_button(page.get_by_role("main"), label)).to_be_disabled()
+    select_page(page, "Overview")
 
     cluster.restore(*targets)
 

@@ -18,9 +18,10 @@ from msgspec.structs import replace
 from runctl.api.errors import UnauthenticatedError
 from runctl.client.client import Client
 from runctl.client.settings import load_client_settings
-from runctl.etcd.binary import list_known_faults, read_etcd_version, resolve_etcd_binary
+from runctl.etcd_supervisor.binary import list_known_faults, read_etcd_version, resolve_etcd_binary
 from runctl.node.credentials import CLUSTER_KEY_FILE
 from runctl.sim.processes import CLUSTER_ID_VARIABLE, find_cluster_pids, is_process_alive, kill_processes
+from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.waiting import wait_until
 
@@ -36,6 +37,8 @@ class Deployment:
         self.installation = directory / "installation"
         self.client_config_path = self.installation / "client.yaml"
         self.frontend_address = f"{self.subnet}.100:7300"
+        self.current_link = directory / "current"
+        self.select_release(Path(sys.executable).parent)
         self.agents = {}
         self.racks = []
         for roles in (["api"], ["api"], ["archiver"]):
@@ -68,8 +71,12 @@ class Deployment:
     def list_server_options(self, server):
         return ["--bundle", self.directory / server / "etc", "--directory", self.directory / server / "data"]
 
+    def select_release(self, release_directory):
+        self.current_link.unlink(missing_ok=True)
+        self.current_link.symlink_to(release_directory)
+
     def start_command(self, *arguments):
-        command = [Path(sys.executable).with_name("runctl"), *arguments]
+        command = [self.current_link / "runctl", *arguments]
         return subprocess.Popen(command, env=os.environ | {CLUSTER_ID_VARIABLE: self.marker, "SPT_NOENV": "1"})
 
     def start_agent(self, server):
@@ -211,3 +218,23 @@ def test_status_names_a_server_that_has_another_cluster_key(deployment):
     deployment.agents["s3"] = deployment.start_command("agent", *deployment.list_server_options("s3"))
     expected_text = "the cluster key or the protocol version is rejected by s3"
     wait_until(lambda: expected_text in run_cli(deployment, "status", expected_code=None).stdout, 60)
+
+
+def test_restart_into_a_release_with_another_protocol_is_refused(deployment):
+    def install_release(name, script):
+        (deployment.directory / name).mkdir()
+        (deployment.directory / name / "runctl").write_text(f"#!/bin/sh\n{script}\n")
+        (deployment.directory / name / "runctl").chmod(0o755)
+        deployment.select_release(deployment.directory / name)
+
+    for name, script, expected_cause in (
+        ("later", f"echo {DAEMON_PROTOCOL_VERSION + 1}", "has another protocol"),
+        ("earlier", "exit 2", "has another protocol"),
+        ("broken", "exit 1", "does not start"),
+    ):
+        install_release(name, script)
+        assert f"s1, s2, s3 {expected_cause}" in run_cli(deployment, "restart", "cluster", expected_code=1).stderr
+    assert "there has been no rolling restart" in run_cli(deployment, "restart", "status", expected_code=1).stderr
+    install_release("compatible", f'exec {Path(sys.executable).with_name("runctl")} "$@"')
+    with Client.from_file(deployment.client_config_path) as client:
+        assert client.start_rolling_restart().state == "running"

@@ -1,5 +1,6 @@
 """Reading the saved data of a slot that the configuration no longer has."""
 
+import itertools
 import json
 import sys
 import time
@@ -106,3 +107,52 @@ def test_removed_slot_keeps_its_only_stream_when_etcd_is_lost(start_cluster):
     position = wait_until(lambda: client.get(f"/slots/{REMOVED_SLOT}/position", LogPosition, {"stream": "reduced"}))
     assert position.stream == "raw"
     repeat_until_accepted(lambda: client.apply_config(json.dumps(config)))
+
+
+# Like FOLLOWER_SCRIPT. Its state has the range of each record, and whether that is saved data.
+DEPARTURE_SCRIPT = """
+import pathlib, sys, time
+from runctl.sdk import follow_slots
+directory, follower = pathlib.Path(sys.argv[1]), follow_slots(live=sys.argv[2] == "live")
+(directory / f"started-{sys.argv[2]}").touch()
+while not (directory / "resume").exists():
+    time.sleep(0.1)
+for batch in follower:
+    for slot in batch.keys() & {0, 23}:
+        for item in batch[slot]:
+            follower.state.setdefault(str(slot), []).append([item.start_tick, item.end_tick, hasattr(item, "epoch")])
+"""
+
+
+def test_followers_that_are_behind_get_a_removed_and_a_moved_slot_up_to_the_apply(start_cluster, tmp_path):
+    names = ("live", "saved")
+    command = [sys.executable, "-c", DEPARTURE_SCRIPT, str(tmp_path)]
+    processes = [{"name": name, "command": [*command, name], "partition": "west"} for name in names]
+    partitions = [{"name": "west", "modules": ["m1", "m2"]}]
+    cluster = start_cluster(overrides={"processes": processes, "partitions": partitions})
+    client = cluster.client
+    wait_until(lambda: all((tmp_path / f"started-{name}").exists() for name in names))
+    client.start_run(duration_s=1, rolls_over=False)
+    run = wait_until(lambda: (run := client.get_run(1)).state == "stopped" and run)
+    remove_last_slot(cluster)
+    config = cluster.read_config()
+    config["partitions"] = [{"name": "west", "modules": ["m2"]}, {"name": "east", "modules": ["m1"]}]
+    cluster.apply_config(config)
+    east_run = client.start_run(partition="east")
+    # The followers begin anew, so that they know their end ticks before they read.
+    for name in names:
+        client.restart_process(f"{name}-0")
+        wait_until(lambda name=name: client.get_checkpoint(f"{name}-0").end_ticks.keys() >= {0, REMOVED_SLOT})
+    end_ticks = client.get_checkpoint("live-0").end_ticks
+    assert run.stop_tick <= end_ticks[REMOVED_SLOT] <= end_ticks[0] <= east_run.start_tick
+
+    (tmp_path / "resume").touch()
+    for name in names:
+        wait_until(lambda name=name: client.get_checkpoint(f"{name}-0").unread.keys().isdisjoint({0, REMOVED_SLOT}))
+        state = json.loads(client.get_checkpoint(f"{name}-0").state)
+        for slot in (0, REMOVED_SLOT):
+            records = sorted(state[str(slot)])
+            assert all(earlier[1] == later[0] for earlier, later in itertools.pairwise(records))
+            assert records[0][0] <= run.start_tick < run.stop_tick <= records[-1][1] <= end_ticks[slot]
+            assert all(is_data for start_tick, _, is_data in records if run.start_tick <= start_tick < run.stop_tick)
+            assert name == "saved" or records[-1][1] == end_ticks[slot]

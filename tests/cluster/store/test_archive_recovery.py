@@ -13,6 +13,7 @@ from runctl.api.errors import ApiError, UnavailableError
 from runctl.api.schemas.data import DataSelection
 from runctl.etcd.backup import decode_backup, encode_backup
 from runctl.model.identifiers import NodeKind
+from runctl.model.leases import SKIPPED_EPOCH_COUNT
 from runctl.model.run_state_cache import MAX_RECORD_COUNT
 from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
 from runctl.protocol.storage import GetInventory
@@ -55,7 +56,9 @@ async def have_storage_nodes_trimmed(cluster, stop_tick):
 def wait_for_new_epochs(cluster, old_epochs):
     def has_new_epochs():
         with contextlib.suppress(ApiError):
-            return all(epoch > old_epochs[slot] + 100 for slot, epoch in read_epochs(cluster).items())
+            return all(
+                epoch > old_epochs[slot] + SKIPPED_EPOCH_COUNT // 10 for slot, epoch in read_epochs(cluster).items()
+            )
 
     wait_until(has_new_epochs, 60)
 

@@ -57,13 +57,13 @@ def take_run_and_dump(cluster, is_complete):
     return run, dump
 
 
-def record_answers(checker, run, dump=None, compares_reasons=True):
-    wait_until(lambda: checker.record_answers(compares_reasons, run=run.number))
+def record_answers(checker, run, dump=None):
+    wait_until(lambda: checker.record_answers(run=run.number))
     if dump:
-        wait_until(lambda: checker.record_answers(compares_reasons, dump=dump.number))
+        wait_until(lambda: checker.record_answers(dump=dump.number))
 
 
-def build_history(cluster, checker, targets, backup_directory, are_controllers_affected):
+def build_history(cluster, checker, targets, backup_directory):
     """Write the backups `old` and `new`, and snapshot the disks of `targets` with the old one."""
     client = cluster.client
     released_run = take_run(cluster)
@@ -88,8 +88,7 @@ def build_history(cluster, checker, targets, backup_directory, are_controllers_a
         record_answers(checker, *records)
 
     cluster.inject_fault("pause", *list_process_targets(cluster.spec, NodeKind.ARCHIVER))
-    # See test_reason_of_an_unarchived_loss_outlives_etcd_and_the_controllers.
-    record_answers(checker, *take_run_and_dump(cluster, False), compares_reasons=not are_controllers_affected)
+    record_answers(checker, *take_run_and_dump(cluster, False))
     open_run_number = repeat_until_accepted(client.start_run).number
     wait_until(lambda: checker.record_open_run(open_run_number))
     client.back_up_store(backup_directory / "new")
@@ -128,7 +127,7 @@ def test_answers_survive_a_recovery(
     targets = list_process_targets(cluster.spec, *kinds)
 
     with contextlib.closing(HistoryChecker(client.settings)) as checker:
-        build_history(cluster, checker, targets, tmp_path, are_controllers_affected)
+        build_history(cluster, checker, targets, tmp_path)
         epochs, open_dump = read_epochs(cluster), send_numbered_alert(client)
         with checker.check_continuously():
             cluster.inject_fault(fault, *targets)
@@ -188,6 +187,6 @@ def test_destroyed_run_and_dump_are_lost_if_restored_after_later_data_was_archiv
 
     assert client.get_dump(dump.number).lost_ticks == dump.requested_ticks
     assert client.get_run(run.number).lost_ticks == SLOT_COUNT * (run.stop_tick - run.start_tick)
-    assert {gap.reason for gap in client.list_gaps(run.number)} == {"ring_overrun"}
+    assert {gap.reason for gap in client.list_gaps(run.number)} == {"cause_unknown"}
     assert client.verify_data(DataSelection(run=run.number)).violations == []
     assert client.verify_data(DataSelection(run=later_run.number)).verdict == "intact"

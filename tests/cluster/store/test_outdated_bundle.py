@@ -3,13 +3,15 @@
 import gzip
 import json
 import re
+import shutil
 
 import pytest
 
 from runctl.agent.cache import FILE_NAME
 from runctl.agent.output import get_output_path
-from runctl.etcd.process import DATA_DIRECTORY
-from runctl.etcd.wal import read_cluster_id
+from runctl.api.errors import CommandRefusedError
+from runctl.etcd_supervisor.process import DATA_DIRECTORY
+from runctl.etcd_supervisor.wal import read_cluster_id
 from runctl.model.identifiers import NodeKind
 from runctl.sim.documents import format_document
 from runctl.sim.profiles import build_profile
@@ -50,6 +52,53 @@ def test_wiped_first_member_founds_no_second_store(start_cluster, is_cut_off):
         assert wait_until(lambda: pattern.search(log_path.read_bytes(), offset), 60)[1] == b"waiting for"
         cluster.restore("server/r1-s3")
     assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
+    wait_for_voters(cluster)
+
+
+def test_wiped_first_member_founds_no_store_with_the_confirmation_of_one_outdated_agent(start_cluster):
+    cluster = start_cluster(set_members(build_profile("small"), ["r1-s3"]), wait_until_healthy=False)
+    cluster.inject_fault("power-loss", "server/r4-s1")
+    text = format_document(set_members(cluster.read_config(), ["r1-s3", "r2-s3", "r3-s3"]))
+    repeat_until_accepted(lambda: cluster.client.apply_config(text))
+    wait_for_voters(cluster)
+    directory = cluster.get_node_directory("etcd-r1-s3") / DATA_DIRECTORY
+    cluster_id = read_cluster_id(directory)
+
+    cluster.inject_fault("power-loss", "all")
+    log_path = get_output_path(directory.parents[1], "etcd-r1-s3")
+    offset = log_path.stat().st_size
+    cluster.restore("server/r4-s1")
+    cluster.inject_fault("wipe-disk", "server/r1-s3")
+    cluster.restore("server/r1-s3")
+    # The reason counts the silent servers, so it shows when r4-s1 has answered.
+    silent_names = sorted(cluster.spec.servers_by_name.keys() - {"r1-s3", "r4-s1"})
+    pattern = re.compile(rb"starting etcd|no answer from .* and %d more" % (len(silent_names) - 6))
+    assert wait_until(lambda: pattern.search(log_path.read_bytes(), offset), 60)[0] != b"starting etcd"
+    cluster.restore("all")
+    assert wait_until(lambda: read_cluster_id(directory), 60) == cluster_id
+    wait_for_voters(cluster)
+
+
+def test_operator_founds_a_store_without_the_servers_that_could_confirm_its_members(start_cluster):
+    cluster = start_cluster(overrides={"processes": []})
+    members = [server.name for server in cluster.spec.servers if NodeKind.ETCD in server.roles]
+    absent = [server.name for server in cluster.spec.servers if not {NodeKind.ETCD, NodeKind.API} & set(server.roles)]
+    cluster.inject_fault("power-loss", "all")
+    for name in members:
+        shutil.rmtree(cluster.get_node_directory(f"etcd-{name}"))
+    cluster.restore(*(f"server/{name}" for name in cluster.spec.servers_by_name if name not in absent))
+
+    def recover_store():
+        try:
+            return cluster.client.recover_store(absent)
+        except CommandRefusedError:
+            return None
+
+    wait_until(lambda: all("confirm the members" in item.reason for item in cluster.client.list_store_members()), 60)
+    with pytest.raises(CommandRefusedError, match=absent[-1]):
+        cluster.client.recover_store(absent[:1])
+    # It is refused while an agent that is still starting is silent too.
+    wait_until(recover_store, 60)
     wait_for_voters(cluster)
 
 

@@ -16,14 +16,15 @@ from tests.cluster.store.test_older_store import list_etcd_targets, repeat_until
 from tests.support.declared_processes import build_shell_process, declare_processes, wait_for_replicas
 from tests.support.waiting import wait_until
 
-# Its state lists the PID of each of its starts.
+# Its state lists the PID of each of its starts, and of each that got an `unknown` gap.
 FOLLOWER = """
 import os
 from runctl.sdk import follow_slots
 follower = follow_slots("0", live=True)
 follower.state.setdefault("pids", []).append(os.getpid())
 for batch in follower:
-    pass
+    if any(getattr(record, "reason", None) == "unknown" for record in batch[0]):
+        follower.state.setdefault("unknown_pids", []).append(os.getpid())
 """
 
 
@@ -133,27 +134,17 @@ def test_rollback_revives_no_halt_of_a_version_that_has_since_become_good(start_
 
 
 @pytest.mark.parametrize(
-    "lost_kinds",
-    [
-        [NodeKind.ETCD],
-        pytest.param(
-            [NodeKind.ETCD, NodeKind.CONTROLLER],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only etcd and the controllers' memory have the checkpoints"
-            ),
-        ),
-    ],
-    ids=["etcd", "etcd_and_controllers"],
+    "lost_kinds", [[NodeKind.ETCD], [NodeKind.ETCD, NodeKind.CONTROLLER]], ids=["etcd", "etcd_and_controllers"]
 )
-def test_follower_keeps_its_state_when_etcd_is_lost(start_cluster, lost_kinds):
+def test_follower_keeps_its_state_when_etcd_is_lost_or_else_is_told(start_cluster, lost_kinds):
     cluster = start_cluster(overrides={"processes": [{"name": "counter", "command": ["python3", "-c", FOLLOWER]}]})
 
     def wait_for_checkpoint(pid):
-        def read_pids():
-            state = repeat_until_accepted(lambda: cluster.client.get_checkpoint("counter-0")).state
-            return pid in (pids := decode_state(state).get("pids", [])) and pids
+        def read_state():
+            state = decode_state(repeat_until_accepted(lambda: cluster.client.get_checkpoint("counter-0")).state)
+            return pid in state.get("pids", []) and state
 
-        return wait_until(read_pids)
+        return wait_until(read_state)
 
     replicas = wait_for_replicas(cluster)
     wait_for_checkpoint(first_pid := replicas["counter-0"].pid)
@@ -162,4 +153,9 @@ def test_follower_keeps_its_state_when_etcd_is_lost(start_cluster, lost_kinds):
     wait_until(lambda: cluster.client.get_checkpoint("counter-0") != checkpoint)
     cluster.inject_fault("wipe-disk", *list_targets(cluster, *lost_kinds))
     [replica] = wait_for_new_replicas(cluster, replicas)
-    assert wait_for_checkpoint(replica.pid)[0] == first_pid
+    state = wait_for_checkpoint(replica.pid)
+    has_alarm = "checkpoint_lost/counter" in [alarm.key for alarm in repeat_until_accepted(cluster.client.list_alarms)]
+    if NodeKind.CONTROLLER in lost_kinds:
+        assert (state["unknown_pids"], has_alarm) == (state["pids"][:1], True)
+    else:
+        assert (state["pids"][0], "unknown_pids" in state, has_alarm) == (first_pid, False, False)

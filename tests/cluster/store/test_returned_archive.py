@@ -22,7 +22,8 @@ from tests.cluster.store.test_archive_recovery import (
     wait_until_trimmed,
 )
 from tests.cluster.store.test_older_store import read_epochs, repeat_until_accepted
-from tests.support.archive import list_surface_paths
+from tests.support.archive import assert_tiling, list_surface_paths, read_records
+from tests.support.cli import run_cli
 from tests.support.progress import wait_for_capture
 from tests.support.run_checks import wait_for_run
 from tests.support.waiting import wait_until
@@ -50,7 +51,7 @@ def count_fragments(client, selection):
     return None if verification.violations else verification.fragment_count
 
 
-def test_returned_file_cancels_the_loss_of_a_run_that_was_open_in_the_recovery(start_cluster):
+def test_returned_file_cancels_the_loss_of_a_run_that_was_open_in_the_recovery(start_cluster, tmp_path):
     cluster = start_cluster(overrides=OVERRIDES)
     client = cluster.client
     run = client.start_run()
@@ -70,7 +71,7 @@ def test_returned_file_cancels_the_loss_of_a_run_that_was_open_in_the_recovery(s
     def list_early_gaps():
         return [gap for gap in client.list_gaps(run.number) if gap.start_tick < file.stop_tick]
 
-    assert {gap.reason for gap in list_early_gaps()} == {"ring_overrun"}
+    assert {gap.reason for gap in list_early_gaps()} == {"cause_unknown"}
     old_count = count_fragments(client, DataSelection(run=run.number))
     mount_archive(hidden_paths)
     wait_until(lambda: not list_early_gaps(), 60)
@@ -81,6 +82,27 @@ def test_returned_file_cancels_the_loss_of_a_run_that_was_open_in_the_recovery(s
 
     verification = wait_until(verify_if_consistent, 60)
     assert verification.fragment_count > old_count and verification.violations == []
+
+    # The returned files and those with the gap records are rewritten, and then deleted.
+    def list_files_without_overlaps():
+        files = client.list_files()
+        has_only_listed_copies = {path.name for path in list_surface_paths(cluster)} == {file.name for file in files}
+        return has_only_listed_copies and not any(file.overlapping_files for file in files) and files
+
+    assert file.name not in [other.name for other in wait_until(list_files_without_overlaps, 90)]
+    run_cli(cluster, "download", "--run", run.number, "--output", tmp_path / "copy")
+    fragment_count = 0
+    for records in read_records((tmp_path / "copy").iterdir()).values():
+        assert_tiling(records, records[0][0], records[-1][1])
+        stop_tick = client.get_run(run.number).stop_tick
+        fragment_count += sum(isinstance(content, bytes) and tick < stop_tick for tick, _, content in records)
+    # A second file can have returned, and have cancelled its losses only after the first verification.
+    final_verification = repeat_until_accepted(lambda: client.verify_data(DataSelection(run=run.number)))
+    assert (final_verification.violations, final_verification.lost_ticks) == ([], client.get_run(run.number).lost_ticks)
+    assert fragment_count == final_verification.fragment_count
+    recovered_ticks = verification.lost_ticks - final_verification.lost_ticks
+    assert recovered_ticks >= 0
+    assert (fragment_count - verification.fragment_count) * cluster.spec.grid_ticks == recovered_ticks
 
 
 def test_returned_files_cancel_the_loss_that_a_restore_recorded_on_a_new_installation(start_cluster, tmp_path):

@@ -11,16 +11,22 @@ import psutil
 import pytest
 
 from runctl.etcd.addresses import get_client_address, get_supervisor_address
-from runctl.etcd.binary import DEFRAGMENTATION_FAULT, list_known_faults, read_etcd_version, resolve_etcd_binary
-from runctl.etcd.daemon import ELECTION_STALL_TIMEOUT_S
 from runctl.etcd.format import FORMAT
 from runctl.etcd.keys import SPEC
-from runctl.etcd.maintenance import NOSPACE_ALARM
 from runctl.etcd.members import REPORT_TIMEOUT_S, change_membership, list_members
 from runctl.etcd.requests import RECEIPT_PREFIX
 from runctl.etcd.rpc import Response, StatusResponse
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, Outcome, Transaction
-from runctl.etcd.wal import (
+from runctl.etcd_supervisor.binary import (
+    DEFRAGMENTATION_FAULT,
+    list_known_faults,
+    read_etcd_version,
+    resolve_etcd_binary,
+)
+from runctl.etcd_supervisor.daemon import ELECTION_STALL_TIMEOUT_S
+from runctl.etcd_supervisor.maintenance import NOSPACE_ALARM
+from runctl.etcd_supervisor.process import PID_FILE
+from runctl.etcd_supervisor.wal import (
     ENTRY_RECORD_PREFIX,
     FRAME_HEADER,
     _iterate_records,
@@ -32,7 +38,7 @@ from runctl.node.credentials import RotationPhase, rotate_credentials
 from runctl.node.spec_codec import pack_spec
 from runctl.protocol.processes import PackedSpec
 from runctl.protocol.store_members import MemberState, RaftPosition, SkipAbsentMembers
-from runctl.sim.bench.chaos.resources import MAX_MEMORY_GROWTH_BYTES
+from runctl.sim.bench.chaos.resources import MAX_MEMORY_GROWTH_BYTES, MAX_RETAINED_ENTRY_COUNT, read_snapshot_index
 from runctl.transport.connection import Router
 from runctl.transport.peers import PeerPool
 from tests.support.etcd_cluster import (
@@ -392,18 +398,26 @@ def test_five_members_keep_the_store_unless_every_disk_is_wiped(start_etcd, wipe
         assert await read_value(store, "/key") == (None if wiped_count == 5 else b"kept")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd keeps 5,000 Raft entries in memory, of any size")
-def test_large_commits_keep_a_member_within_the_growth_limit(start_etcd):
+def test_memory_of_a_member_levels_off_once_it_retains_its_maximum_of_raft_entries(start_etcd):
     etcd = start_etcd(1, history_retention_s=1, min_unused_bytes=2**30)
-    process = etcd.get_etcd_process("s1")
-    initial_bytes = process.memory_info().rss
+    process, value = etcd.get_etcd_process("s1"), secrets.token_bytes(2**14)
+    snapshot_indexes, heap_sizes = [], []
+
+    def record_usage():
+        # The mapped database is left out, because its size follows the rate of the commits.
+        heap_sizes.append((usage := process.memory_info()).rss - usage.shared)
+        snapshot_indexes.append(read_snapshot_index(etcd.get_data_directory("s1")))
 
     @run_with_store(etcd)
     async def write_entries(store):
-        for _ in range(1000):
-            await put_value(store, "/key", secrets.token_bytes(2**17))
+        record_usage()
+        for _ in range(2):
+            while read_snapshot_index(etcd.get_data_directory("s1")) < snapshot_indexes[-1] + MAX_RETAINED_ENTRY_COUNT:
+                assert (await store.commit(Transaction({}, {"/key": value}), WAIT_TIMEOUT_S)).outcome is Outcome.APPLIED
+            record_usage()
 
-    assert process.memory_info().rss - initial_bytes <= MAX_MEMORY_GROWTH_BYTES
+    warm_up_bytes, later_bytes = (after - before for before, after in itertools.pairwise(heap_sizes))
+    assert warm_up_bytes > MAX_MEMORY_GROWTH_BYTES >= later_bytes
 
 
 def test_log_position_matches_the_status_of_etcd(start_etcd):
@@ -613,3 +627,36 @@ def test_operator_replaces_a_store_whose_only_disk_lists_mostly_replaced_members
     etcd.wipe_disk("s5")
     etcd.start_members(*etcd.servers)
     asyncio.run(recover_store())
+
+
+def suspend_supervisor_after_start(etcd, server):
+    """Suspend it before etcd has opened its log, so that it cannot promote the learner."""
+    wait_until((etcd.get_data_directory(server).parent / PID_FILE).exists, WAIT_TIMEOUT_S, interval_s=0.001)
+    etcd.get_supervisor(server).suspend()
+
+
+@pytest.mark.parametrize(("member_count", "fault"), [(3, "restart"), (3, "wipe"), (5, "absent")])
+def test_quorum_returns_when_the_leader_fails_beside_a_running_learner(start_etcd, member_count, fault):
+    etcd = start_etcd(member_count)
+
+    @run_with_store(etcd)
+    async def check_recovery(store):
+        await put_value(store, "/key", b"acknowledged")
+        learner = next(server for server in etcd.servers if server != store.get_leader_server())
+        etcd.kill_members(learner)
+        etcd.wipe_disk(learner)
+        etcd.start_members(learner)
+        await asyncio.to_thread(suspend_supervisor_after_start, etcd, learner)
+        await poll_until(lambda: any(status.is_learner for status in store.monitor.get_statuses().values()))
+        leader = await poll_until(store.get_leader_server)
+        # With five members, a second voter must fail to end the quorum.
+        followers = [server for server in etcd.servers if server not in (leader, learner)]
+        failed_servers = [leader, *followers[: member_count // 2 - 1]]
+        etcd.kill_members(*failed_servers)
+        if fault == "wipe":
+            etcd.wipe_disk(leader)
+        etcd.get_supervisor(learner).resume()
+        absent_servers = [leader] if fault == "absent" else []
+        etcd.start_members(*(server for server in failed_servers if server not in absent_servers))
+        await etcd.wait_for_voters(*(server for server in etcd.servers if server not in absent_servers))
+        assert await read_value(store, "/key") == b"acknowledged"

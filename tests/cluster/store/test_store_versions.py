@@ -3,7 +3,7 @@
 import os
 import shlex
 
-from runctl.etcd.binary import read_etcd_version, resolve_etcd_binary
+from runctl.etcd_supervisor.binary import read_etcd_version, resolve_etcd_binary
 from tests.support.cli import run_cli
 from tests.support.waiting import wait_until
 

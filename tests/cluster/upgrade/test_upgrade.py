@@ -1,5 +1,6 @@
 """A cluster starts on the disks and etcd keys that the `create_*_sample.py` scripts wrote with earlier releases."""
 
+import gzip
 import json
 import shutil
 import sys
@@ -12,6 +13,7 @@ import pytest
 import yaml
 from msgspec.structs import replace
 
+from runctl.agent.cache import FILE_NAME
 from runctl.api.schemas.data import DataSelection
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind, Stream
@@ -57,6 +59,12 @@ def start_sample_cluster(start_cluster, name, sample_directory):
     for node in (*cluster.spec.list_nodes(NodeKind.CONTROLLER), *cluster.spec.list_nodes(NodeKind.READOUT)):
         for path in cluster.get_node_directory(node.name).glob("*.json.gz"):
             path.unlink()
+    # So would its history position, which no agent of an earlier release has.
+    for server in cluster.spec.servers:
+        path = cluster.get_server_directory(server.name) / FILE_NAME
+        record = json.loads(gzip.decompress(path.read_bytes()))
+        del record["marks"]["history_position"]
+        path.write_bytes(gzip.compress(json.dumps(record).encode()))
     return cluster
 
 

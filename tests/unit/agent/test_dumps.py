@@ -141,9 +141,3 @@ def test_a_delayed_delivery_does_not_start_a_cancelled_drill_again(is_provisiona
     assert tracker.find_active_dump(1) is None
     tracker.observe_alert(replace(drill, is_drill=False), 2)
     assert tracker.find_active_dump(2).stop_tick == drill.stop_tick
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a monitor of 0.3.0 keeps no alert and no version")
-def test_a_dump_from_a_monitor_of_0_3_0_outlasts_an_older_schedule_without_an_alert_file():
-    adopted = ActiveDump(to_ticks(995), to_ticks(1100), end_time=100)
-    assert list_events({5: Schedule(version=6)}, adopted) == [(0, "dump_start"), (100, "dump_end")]

@@ -8,6 +8,8 @@ import sys
 
 import pytest
 
+from runctl.agent.startup import describe_loopback_hosts
+from runctl.install import doctor
 from runctl.install.bundles import load_bundle
 from runctl.transport.connection import Router
 from runctl.transport.tcp import TcpNetwork
@@ -35,6 +37,30 @@ def test_a_taken_port_fails_the_start_and_the_doctor(tmp_path, node_name):
         assert expected_message in read_startup_error(bundle_directory, tmp_path)
         options = list_agent_arguments(bundle_directory, tmp_path)[1:]
         assert expected_message in run_cli(None, "doctor", *options, expected_code=1).stdout
+
+
+def test_a_host_name_that_resolves_to_loopback_fails_the_start(tmp_path):
+    program = """
+import socket
+from runctl.cli.main import main
+
+def resolve_host(host, *arguments, resolve=socket.getaddrinfo, **options):
+    if host != "worker.invalid":
+        raise socket.gaierror(socket.EAI_NONAME, "unknown host")
+    return resolve("127.0.1.1", *arguments, **options)
+
+socket.getaddrinfo = resolve_host
+main()
+"""
+    config = build_loopback_config()
+    worker = config["sites"][0]["racks"][1]["servers"][0]
+    # The other server is on loopback too, but the lookup of its address fails, as that of a remote name may.
+    worker["host"] = "worker.invalid"
+    arguments = list_agent_arguments(write_worker_bundle(tmp_path, config), tmp_path)
+    command = [sys.executable, "-c", program, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
+    assert result.returncode == 1
+    assert "worker.invalid resolves to the loopback address 127.0.1.1" in result.stderr
 
 
 def test_a_controller_of_another_cluster_fails_the_start(tmp_path):
@@ -81,3 +107,26 @@ def test_a_restarted_agent_adopts_its_processes_and_spares_a_reused_pid(tmp_path
     agent_command = [sys.executable, "-m", "runctl", *list_agent_arguments(write_worker_bundle(tmp_path), tmp_path)]
     command = [*NAMESPACE_COMMAND, sys.executable, "-m", "tests.unit.agent.pid_reuse_scenario", *agent_command]
     assert subprocess.run(command, cwd=pytestconfig.rootpath, timeout=120, check=False).returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("local_addresses", "expected_address"),
+    [
+        ({"worker": "127.0.1.1"}, "127.0.1.1"),
+        ({"worker-data": "127.0.1.1"}, "127.0.1.1"),
+        ({"worker": "::1"}, "::1"),
+        ({}, None),
+        ({"worker": "127.0.1.1", "control": "127.0.1.2"}, None),
+    ],
+)
+def test_own_name_must_not_resolve_to_loopback_unless_all_do(tmp_path, monkeypatch, local_addresses, expected_address):
+    addresses = {"control": "192.0.2.1", "worker": "192.0.2.2", "worker-data": "192.0.2.3"} | local_addresses
+    monkeypatch.setattr(socket, "getaddrinfo", lambda host, *_, **__: [(0, 0, 0, "", (addresses[host], 0))])
+    config = build_loopback_config()
+    control, worker = (rack["servers"][0] for rack in config["sites"][0]["racks"])
+    control["host"], worker["host"], worker["data_host"] = "control", "worker", "worker-data"
+    bundle = load_bundle(write_worker_bundle(tmp_path, config))
+    cause = describe_loopback_hosts(bundle.spec, bundle.spec.list_daemons(bundle.server))
+    assert f"resolves to the loopback address {expected_address}" in cause if expected_address else cause == ""
+    if expected_address:
+        assert doctor._check_ports(bundle) == doctor.CheckResult("ports", doctor.Verdict.FAILED, cause)

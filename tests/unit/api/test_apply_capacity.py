@@ -3,6 +3,8 @@
 import pytest
 
 from runctl.api.errors import CommandRefusedError
+from runctl.model.identifiers import NodeKind
+from runctl.protocol.capacity import FailedReadoutList, GetFailedReadouts
 from runctl.protocol.cells import DrainCapacity, GetDrainCapacity
 from runctl.protocol.maintenance import CheckDrain
 from runctl.protocol.queries import GetServers, ServerState, ServerStatus, ServerStatusList
@@ -32,6 +34,13 @@ def test_capacity_of_a_drained_or_failed_server_does_not_count(api, is_drained):
         api.client.drain_server("s2")
     else:
         set_server_state(api, ServerState.DOWN)
+    with pytest.raises(CommandRefusedError, match="3 slots would have no capacity"):
+        api.client.apply_config(SMALLER_CONFIG_TEXT, "cluster.yaml")
+
+
+def test_capacity_of_a_readout_process_that_cannot_save_does_not_count(api):
+    nodes = [node.name for node in api.spec.list_nodes(NodeKind.READOUT) if node.server.name == "s2"]
+    api.router.add(GetFailedReadouts, lambda *_: FailedReadoutList(nodes))
     with pytest.raises(CommandRefusedError, match="3 slots would have no capacity"):
         api.client.apply_config(SMALLER_CONFIG_TEXT, "cluster.yaml")
 

@@ -1,27 +1,27 @@
 """The removal of an archiver, with the real drain status of the archive."""
 
-from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError
-from runctl.controller.run.maintenance.drain import DrainReconciler
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.store import Transaction
+from runctl.maintenance.run.drain import DrainReconciler
 from runctl.model.directives import Directives
 from runctl.model.processes import RestartRecord
 from runctl.protocol.maintenance import GetDrainStatus
 from tests.unit.api.test_store_backup import put_values
-from tests.unit.controller.test_archive_copies import create_surface_with_trimmed_file
+from tests.unit.archive_control.test_archive_copies import create_surface_with_trimmed_file
 
 
 async def create_drain_router(puts):
     """Archivers a and b hold a trimmed file, and only the archive can block a drain."""
     surface = await create_surface_with_trimmed_file()
     await surface.store.commit(Transaction({}, puts))
-    hazards = SimpleNamespace(list_warnings=lambda *_: [], list_live_replicas=lambda _: [])
+    hazards = MagicMock(list_live_replicas=lambda _: [])
     list_blockers = surface.reconciler.list_drain_blockers
     DrainReconciler(
         surface.store, surface.membership, surface.router, None, hazards, lambda name: list(list_blockers(name)), None

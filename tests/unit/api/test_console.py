@@ -1,8 +1,12 @@
 """Serving the console's files, and telling a user where it is."""
 
+import socket
+import ssl
+
 import pytest
 
 from runctl.client.settings import ClientSettings
+from tests.support.https_server import serve_https
 
 
 def test_only_the_files_of_the_console_are_public(api):
@@ -32,6 +36,20 @@ def test_console_command_prints_the_address_and_the_ca_but_no_token(api, run_com
     assert api.endpoint in output and "runctl token create" in output
     assert api.expert_token not in output + run_command("console", "--json").stdout
     assert run_command("console", "--ca-certificate").stdout == api.ca_path.read_text()
+
+
+@pytest.mark.parametrize(
+    ("host", "is_trusted"),
+    [("s1.invalid", True), ("127.0.0.1", True), ("other.invalid", False), ("192.0.2.1", False), ("2001:db8::1", False)],
+)
+def test_browser_certificate_holds_only_for_the_hosts_of_the_cluster(api, run_command, tmp_path, host, is_trusted):
+    context = ssl.create_default_context(cadata=run_command("console", "--browser-certificate").stdout)
+    with serve_https(api, host, tmp_path) as port, socket.create_connection(("127.0.0.1", port)) as connection:
+        if is_trusted:
+            context.wrap_socket(connection, server_hostname=host).close()
+        else:
+            with pytest.raises(ssl.SSLCertVerificationError, match="subtree violation"):
+                context.wrap_socket(connection, server_hostname=host)
 
 
 def test_console_endpoint_with_an_ipv6_host_is_a_valid_url(api):

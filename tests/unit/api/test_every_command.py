@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from runctl.api.schemas.base import CommandRequest
 from runctl.api_server.commands import build_command_key
 from runctl.api_server.routes import load_route_modules
-from runctl.controller.command_guard import begin_command
 from runctl.etcd.process_tables import RESTART
 from runctl.etcd.shift_tables import ALARMS, COMMANDS, TOKENS
 from runctl.etcd.store import Entry, Transaction
@@ -24,6 +23,7 @@ from runctl.protocol.archive import MarkedFiles, MarkFilesCopied, ReleaseArchive
 from runctl.protocol.maintenance import CheckDeclareLost, CheckDrain, LossEstimate
 from runctl.protocol.processes import GetProcesses, ProcessState, ProcessStatus, ProcessStatusList, RestartProcess
 from runctl.protocol.queries import MoveSlots, RebalanceSlots, SlotMove, SlotMoveList
+from runctl.reconciliation.command_guard import begin_command
 from runctl.runs.tables import CONTROL
 from runctl.transport.connection import INTERNAL_ERROR
 from runctl.transport.errors import RefusedError
@@ -35,6 +35,7 @@ EXEMPT_PATHS = {
     "/follow": "It only reads.",
     "/alerts": "An alert's ID makes a second copy a duplicate, and no state refuses it.",
     "/alerts/notice": "It is an alert.",
+    "/triggers": "A decision's ID makes a second copy a duplicate, and etcd stores nothing.",
     "/requests/abandon": "It writes the record of another request ID, once.",
     "/replica/checkpoint": "It overwrites the caller's own record, under the guard of its epoch.",
     "/replica/alarm": "It overwrites the caller's own record, under the guard of its epoch.",

@@ -74,7 +74,7 @@ def archive(api):
 
 @pytest.fixture
 def read_page(api, monkeypatch):
-    monkeypatch.setattr("runctl.archive.read_cache.LIFETIME_S", 600)
+    monkeypatch.setattr("runctl.api_server.read_cache.LIFETIME_S", 600)
     return lambda start_tick: api.client.read_logs([LogRange(0, Stream.RAW, start_tick, END_TICK)])
 
 

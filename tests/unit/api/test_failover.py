@@ -48,7 +48,10 @@ def test_client_leaves_a_server_that_freezes_after_receiving_the_command(api, si
 
         def receive_one_request():
             connection = tls_context.wrap_socket(silent_listener.accept()[0], server_side=True)
-            received.append(resources.enter_context(connection).recv(4096))
+            assert resources.enter_context(connection).recv(4096).startswith(b"GET /api/v1/identity")
+            body = b'{"name": "admin", "role": "expert", "history_position": "history-0.0"}'
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+            received.append(connection.recv(4096))
 
         threading.Thread(target=receive_one_request, daemon=True).start()
         client = api.create_client(endpoints=[format_endpoint(silent_listener), api.endpoint])

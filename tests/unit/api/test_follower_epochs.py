@@ -7,7 +7,7 @@ import pytest
 
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.api_server.routes import data, following
-from runctl.archive.following import SavedBatch
+from runctl.followers.following import SavedBatch, SavedTickWatcher
 from runctl.model.blocks import FRAGMENT_ROW, Block, decode_blocks, iterate_records
 from runctl.model.chunks import Blob
 from runctl.model.identifiers import Stream
@@ -49,8 +49,18 @@ def test_http_follower_gets_no_epoch_below_its_last_one(api):
     assert [record.epoch for block in (page, batch) for record in iterate_records(block)] == [5, 5]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without min_epoch, epochs can decrease between pages")
-def test_http_follower_without_min_epoch_gets_no_lower_epoch(api, monkeypatch):
+@pytest.mark.parametrize(
+    ("parameters", "expected_epochs"),
+    [({}, [0, 0]), ({"end_tick": 0, "wait_s": 0.01}, [0, 0]), ({"end_tick": 0}, [5, 4]), ({"min_epoch": 0}, [5, 4])],
+)
+def test_following_read_without_min_epoch_has_epoch_0(api, monkeypatch, parameters, expected_epochs):
     monkeypatch.setattr(data, "_read_page", AsyncMock(side_effect=[[build_block(0, 5)], [build_block(1, 4)]]))
-    pages = b"".join(api.client.get_bytes("/slots/0/log", {"start_tick": tick}) for tick in (0, 1))
-    assert [record.epoch for block in decode_blocks(pages) for record in iterate_records(block)] == [5, 5]
+    monkeypatch.setattr(SavedTickWatcher, "wait_for_data", AsyncMock())
+    pages = b"".join(api.client.get_bytes("/slots/0/log", {"start_tick": tick, **parameters}) for tick in (0, 1))
+    assert [record.epoch for block in decode_blocks(pages) for record in iterate_records(block)] == expected_epochs
+
+
+def test_batches_have_epoch_0_for_a_slot_that_epochs_lacks(api):
+    request = FollowRequest(unread={0: [(0, 10)]}, epochs={1: 5})
+    blocks = [block for _ in range(3) for block in api.client.read_unread_ranges(request)]
+    assert [record.epoch for block in blocks for record in iterate_records(block)] == [0, 0, 0]

@@ -9,12 +9,10 @@ from msgspec.structs import replace
 from runctl.api.errors import NotFoundError
 from runctl.api.schemas.base import API_PREFIX, TRY_NEXT_HEADER
 from runctl.api.schemas.replicas import CheckpointRequest
-from runctl.api_server import removed_slots
+from runctl.api_server import departed_slots
 from runctl.api_server.routes import following
-from runctl.archive.following import SavedBatch
+from runctl.followers.following import SavedBatch
 from runctl.model.ticks import MAX_TICK
-from runctl.node.credentials import CLUSTER_KEY_FILE, read_keys
-from runctl.node.replica_tokens import ReplicaClaims, sign_replica_token
 from tests.unit.api.test_checkpoints import place_replica
 
 
@@ -25,7 +23,7 @@ def log_end_tick(monkeypatch):
     async def fetch_layouts(_context, slots, _stream):
         return dict.fromkeys(slots, SimpleNamespace(saved_tick=100))
 
-    monkeypatch.setattr(removed_slots, "_fetch_layouts", fetch_layouts)
+    monkeypatch.setattr(departed_slots, "fetch_layouts", fetch_layouts)
     return 100
 
 
@@ -123,7 +121,6 @@ def test_slot_that_another_replica_has_dropped_is_added_again_at_its_last_positi
     assert save_checkpoint(first_replica, "0-2", lagging) == lagging | dropped
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live follower drops a removed slot at once")
 def test_live_follower_keeps_a_removed_slot_that_may_have_unread_data(api):
     replica = place_replica(api, 1)
     unread = replica.save_checkpoint(CheckpointRequest(live=True)).unread | {16: [(10, MAX_TICK)]}
@@ -137,14 +134,6 @@ def test_share_of_a_new_replica_is_that_of_its_version_without_etcd(api, partiti
     replica = place_replica(api, 1, replace(api.spec.processes[0], partition=partition))
     api.store.is_available = False
     assert sorted(replica.get_slot_share().unread) == list(range(expected_count))
-
-
-def test_token_without_a_partition_gets_the_share_of_the_declared_version(api):
-    api.apply_edit(declare_partitions)
-    share = place_replica(api, 1, replace(api.spec.processes[0], partition="west")).get_slot_share()
-    key = read_keys(api.credentials_directory / CLUSTER_KEY_FILE)[0]
-    replica = api.create_client(sign_replica_token(key, ReplicaClaims("dqm-0", 1, "viewer")))
-    assert replica.get_slot_share().unread.keys() == share.unread.keys()
 
 
 def test_replica_whose_partition_was_renamed_keeps_its_slots_and_positions(api):

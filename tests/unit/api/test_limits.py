@@ -86,7 +86,7 @@ def test_idle_connections_make_room_for_an_alert(api, open_connection, monkeypat
 def test_verifications_are_queued_and_end_when_their_clients_leave(api, open_connection, monkeypatch):
     running = []
 
-    async def read_until_cancelled(*_):
+    async def read_until_cancelled(*_, **__):
         running.append(None)
         try:
             await asyncio.Future()

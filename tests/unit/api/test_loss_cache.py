@@ -50,8 +50,8 @@ def test_old_losses_are_not_read_again(api, monkeypatch):
 def test_insertion_merge_deletion_and_rollback_show_at_once(api):
     tick = api.client.send_alert().start_tick
 
-    def check_loss(expected_s):
-        assert scrape_lost_seconds(api) == pytest.approx(expected_s)
+    def check_loss(expected_s, peak_s=None):
+        assert scrape_lost_seconds(api) == pytest.approx(peak_s or expected_s)
         assert api.client.get_dump(1).lost_ticks == to_ticks(expected_s)
 
     check_loss(0)
@@ -61,7 +61,7 @@ def test_insertion_merge_deletion_and_rollback_show_at_once(api):
     commit_losses(api, tick, [(0, 3), (4, 4.5)], [2])
     check_loss(3.5)
     commit_losses(api, tick, [], [4])
-    check_loss(3)
+    check_loss(3, peak_s=3.5)
 
     async def restore_store():
         api.store.restore_snapshot(snapshot)
@@ -69,4 +69,15 @@ def test_insertion_merge_deletion_and_rollback_show_at_once(api):
     api.run_coroutine(restore_store())
     commit_losses(api, tick, [], [2])
     commit_losses(api, tick, [])
-    check_loss(1)
+    check_loss(1, peak_s=3.5)
+    commit_losses(api, tick, [(1, 4)])
+    check_loss(4)
+
+
+def test_counter_does_not_decrease_across_a_restart(api):
+    tick = api.client.send_alert().start_tick
+    commit_losses(api, tick, [(0, 1), (2, 3)])
+    assert scrape_lost_seconds(api) == 2
+    commit_losses(api, tick, [], [2])
+    api.endpoint = api.start_server("first")
+    assert scrape_lost_seconds(api) == 2

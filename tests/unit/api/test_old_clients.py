@@ -13,6 +13,9 @@ SAMPLE_PATH = Path(__file__).parent / "samples" / "openapi_0.2.0.json.gz"
 KNOWN_CONFLICTS = [
     r"\.(saved_ticks|pending_ticks|progress|unsaved_age_s|ring_headroom_s) has type null",
     r"\.(reason|state) may be \['unknown'\]",
+    r"\.reason may be \['cause_unknown', 'packet_loss', 'unknown'\]",
+    # Only a cluster with `trigger_types` has these streams.
+    r"\.(stream|streams\[\]) may be \['decisions', 'triggered'\]",
 ]
 MIN_KEYWORDS = ("minimum", "exclusiveMinimum", "minLength", "minItems")
 MAX_KEYWORDS = ("maximum", "exclusiveMaximum", "maxLength", "maxItems")

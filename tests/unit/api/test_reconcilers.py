@@ -8,19 +8,20 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from aiohttp import web
 from msgspec.structs import replace
 
-from runctl.api_server import outage_alarm
-from runctl.controller.run import alarms, history_retention
-from runctl.controller.term_store import TermStore
+from runctl.api_server.notifications import outage_alarm
 from runctl.etcd.keys import EVENTS, LIVE_PREFIX, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.shift_tables import COMMAND_INDEX, COMMANDS
 from runctl.etcd.store import build_prefix_range
+from runctl.health.run import alarm_delivery, alarms
 from runctl.model import consequences
 from runctl.model.health import Condition, Health
+from runctl.reconciliation.term_store import TermStore
+from runctl.run_control import history_retention
 from tests.support.waiting import wait_until
+from tests.support.webhooks import start_receiver
 
 CONDITION = Condition(key="rack_down/r1", health=Health.AT_RISK, cause="rack r1 is down", remedy="restore power")
 
@@ -28,32 +29,17 @@ CONDITION = Condition(key="rack_down/r1", health=Health.AT_RISK, cause="rack r1 
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     monkeypatch.setattr(alarms, "SCAN_INTERVAL_S", 0.02)
-    monkeypatch.setattr(alarms, "WEBHOOK_RETRY_INTERVAL_S", 0.02)
+    monkeypatch.setattr(alarm_delivery, "SCAN_INTERVAL_S", 0.02)
+    monkeypatch.setattr(alarm_delivery, "WEBHOOK_RETRY_INTERVAL_S", 0.02)
     monkeypatch.setattr(outage_alarm, "POLL_INTERVAL_S", 0.1)
     monkeypatch.setattr(history_retention, "PAGE_SIZE", 3)
 
 
 @pytest.fixture
 def webhook(api):
-    receiver = SimpleNamespace(status=200, accepted=[], request_count=0)
-
-    async def handle_request(request):
-        body = await request.json()
-        receiver.request_count += 1
-        if receiver.status == 200:
-            receiver.accepted.append((body["key"], body["state"]))
-        return web.Response(status=receiver.status)
-
-    async def start_receiver():
-        runner = web.ServerRunner(web.Server(handle_request))
-        await runner.setup()
-        await web.TCPSite(runner, "127.0.0.1", 0).start()
-        return runner
-
-    runner = api.run_coroutine(start_receiver())
-    api.apply_edit(lambda config: config.update(alarm_webhook_url=f"http://127.0.0.1:{runner.addresses[0][1]}/secret"))
-    yield receiver
-    api.run_coroutine(runner.cleanup())
+    with start_receiver(api) as receiver:
+        api.apply_edit(lambda config: config.update(alarm_webhook_url=receiver.url))
+        yield receiver
 
 
 class MonotonicClock:
@@ -132,6 +118,37 @@ def test_next_controller_delivers_what_the_webhook_rejected(api, webhook, caplog
         wait_until(lambda: webhook.accepted)
     assert api.client.list_alarms() == raised
     assert "HTTP status 500" in caplog.text and "secret" not in caplog.text
+
+
+def test_webhook_that_is_down_delays_no_other_raises_an_alarm_and_catches_up(api, monkeypatch):
+    monkeypatch.setattr(alarm_delivery, "UNDELIVERED_ALARM_DELAY_S", 0.1)
+    with start_receiver(api) as failing, start_receiver(api) as working:
+        failing.status = 503
+        api.apply_edit(lambda config: config.update(notifications=[{"url": failing.url}, {"url": working.url}]))
+        api.conditions = [CONDITION]
+        with run_alarm_reconciler(api):
+            wait_until(lambda: len(working.accepted) == 2)
+            key = working.accepted[1][0]
+            assert key.startswith("alarm_undelivered/")
+            assert "HTTP status 503" in working.bodies[1]["cause"] and "secret" not in str(working.bodies)
+            failing.status = 200
+            expected = [(CONDITION.key, "raised"), (key, "raised"), (key, "cleared")]
+            wait_until(lambda: working.accepted == expected and sorted(failing.accepted) == sorted(expected))
+
+
+def test_webhook_gets_only_its_severities_and_the_clearing_of_an_alarm_that_has_become_less_severe(api):
+    with start_receiver(api) as receiver:
+        entry = {"url": receiver.url, "min_severity": "critical", "headers": {"Authorization": "Bearer key"}}
+        api.apply_edit(lambda config: config.update(notifications=[entry]))
+        api.conditions = [replace(CONDITION, key="minor"), replace(CONDITION, health=Health.DEGRADED)]
+        with run_alarm_reconciler(api):
+            wait_until(lambda: receiver.accepted)
+            api.conditions = [CONDITION]
+            wait_until(lambda: {alarm.severity for alarm in api.client.list_alarms()} == {"warning"})
+            api.conditions = []
+            wait_until(lambda: len(receiver.accepted) == 2)
+    assert receiver.accepted == [(CONDITION.key, "raised"), (CONDITION.key, "cleared")]
+    assert receiver.headers["Authorization"] == "Bearer key"
 
 
 def test_shelved_alarm_recurs_silently_until_unshelved(api, webhook):
@@ -265,7 +282,7 @@ def test_webhook_does_not_get_a_raising_that_was_shelved(api, webhook):
         wait_until(lambda: (CONDITION.key, "cleared") in webhook.accepted)
         api.client.shelve_alarm(CONDITION.key, 3600, "the rack is being replaced")
         raise_and_clear_alarm(api)
-        webhook.accepted.clear()
+        webhook.bodies.clear()
         api.client.unshelve_alarm(CONDITION.key)
         wait_until(lambda: webhook.accepted)
     assert set(webhook.accepted) == {(CONDITION.key, "cleared")}

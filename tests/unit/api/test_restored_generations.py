@@ -8,15 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.client import store as store_client
-from runctl.controller.run.agent_specs import AgentSpecs
 from runctl.etcd.backup import decode_backup, encode_backup
 from runctl.etcd.keys import SPEC
 from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, RECOVERED_CONFIG_CHANGE, ConfigRecord
 from runctl.etcd.store import Transaction
+from runctl.frontend.clock import DetectorClock
 from runctl.model.control import ConfigChange, RunState
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import MAX_TICK, to_ticks
+from runctl.recovery.run.agent_specs import AgentSpecs
 from runctl.runs.tables import CONTROL, RUNS
+from tests.support.waiting import wait_until
 from tests.unit.api.test_restored_history import build_run, put_runs
 from tests.unit.api.test_store_backup import erase_store, put_values, read_table
 
@@ -104,7 +106,7 @@ def restore_and_add_returning_spec(api, path, **changes):
     """Return the backup's spec and the one that a recovery adopts if an agent has a later one with `changes`."""
     api.client.back_up_store(path)
     [spec] = read_table(api, SPEC)
-    returning_spec = replace(spec, generation=spec.generation + 1, applied_time=time.time(), **changes)
+    returning_spec = replace(spec, generation=spec.generation + 1, applied_time=spec.applied_time + 1e-4, **changes)
     erase_store(api)
     api.client.restore_store(path)
     specs = AgentSpecs(SimpleNamespace(cluster_spec=read_table(api, SPEC)[0]), lambda _: None)
@@ -114,12 +116,36 @@ def restore_and_add_returning_spec(api, path, **changes):
 
 def test_storage_node_that_was_added_after_the_backup_is_recovered_after_a_restore(api, tmp_path):
     [spec] = read_table(api, SPEC)
-    added_server = replace(spec.list_nodes(NodeKind.STORAGE)[0].server, name="added")
+    added_server = replace(spec.list_nodes(NodeKind.STORAGE)[0].server, name="added", host="added.invalid")
     _, newest = restore_and_add_returning_spec(api, tmp_path / "backup", servers=(*spec.servers, added_server))
     assert "added" in {node.server.name for node in newest.list_nodes(NodeKind.STORAGE)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored spec keeps the backup's applied_time")
 def test_later_generation_of_the_old_installation_does_not_replace_a_restored_configuration(api, tmp_path):
     spec, newest = restore_and_add_returning_spec(api, tmp_path / "backup", ring_depth_s=99)
     assert (newest.generation, newest.ring_depth_s) == (spec.generation + 2, spec.ring_depth_s)
+
+
+def test_apply_is_dated_by_the_detector_and_not_by_the_wall_clock(api, monkeypatch):
+    detector_time = wait_until(lambda: api.client.get_clock().present_tick) / to_ticks(1)
+    monkeypatch.setattr(time, "time", lambda: 2 * detector_time)
+    api.apply_edit(lambda config: config.update(ring_depth_s=20))
+    assert detector_time - 1 < read_table(api, SPEC)[0].applied_time < detector_time + 60
+
+
+@pytest.mark.xfail(
+    reason="without a front-end, only the wall clock orders two installations' configurations",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the earlier installation's configuration has won"),
+)
+def test_apply_without_a_frontend_outranks_a_returning_configuration_despite_a_late_wall_clock(api, monkeypatch):
+    [spec] = read_table(api, SPEC)
+    present_tick = api._get_present_tick()
+    returning_spec = replace(spec, generation=9, applied_time=present_tick / to_ticks(1) - 60)
+    put_values(api, {SPEC.prefix: SPEC.encode(replace(spec, applied_time=0.0))})
+    monkeypatch.setattr(DetectorClock, "get_present_tick", lambda _: None)
+    monkeypatch.setattr(api, "_get_present_tick", lambda: present_tick - to_ticks(3600))
+    api.apply_edit(lambda config: config.update(ring_depth_s=20))
+    specs = AgentSpecs(SimpleNamespace(cluster_spec=read_table(api, SPEC)[0]), lambda _: None)
+    specs.add_spec(returning_spec)
+    assert specs.get_newest_spec().ring_depth_s == 20, "the earlier installation's configuration has won"

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError, UnavailableError
-from runctl.controller.span_history import SpanHistory
+from runctl.archive_control.span_history import SpanHistory
 from runctl.etcd.backup import decode_backup, encode_backup
 from runctl.etcd.keys import ARCHIVE_LOSSES, LOSSES, SHARED_KEYS, SPEC, TRIMS
 from runctl.etcd.mirror import Mirror

@@ -75,6 +75,22 @@ def test_run_state_is_current_although_the_watch_lags_and_clients_poll(api):
     assert api.health_request_count < len(polls)
 
 
+def test_status_reads_etcd_once_for_the_token_and_the_run_state(api):
+    get_keys, key_lists = api.store.get_keys, []
+
+    async def record_read(keys, *arguments):
+        key_lists.append(keys)
+        return await get_keys(keys, *arguments)
+
+    def is_read_shared():
+        key_lists.clear()
+        api.client.get_status()
+        return [CONTROL.build_key()] not in key_lists
+
+    api.store.get_keys = record_read
+    wait_until(is_read_shared)
+
+
 def test_health_is_fetched_again_after_an_exclusion_or_a_mute_but_not_after_a_transition(api, monkeypatch):
     monkeypatch.setattr(status_cache, "derive_timing", lambda _: SimpleNamespace(progress_interval_s=3600))
     api.client.get_status()

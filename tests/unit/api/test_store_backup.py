@@ -3,15 +3,18 @@ import stat
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from runctl.api.errors import ApiError, UnavailableError
 from runctl.api.schemas.store import MAX_RESTORED_KEY_COUNT
 from runctl.etcd.backup import decode_backup, encode_backup
-from runctl.etcd.keys import EVENTS, LOSSES
+from runctl.etcd.command_history import HISTORY_HEAD
+from runctl.etcd.keys import EVENTS, LOSSES, SPEC
 from runctl.etcd.store import Snapshot, Transaction
 from runctl.model.control import ControlRecord, RunRecord, RunSettings, RunState
 from runctl.model.events import Event
 from runctl.model.gaps import Gap, GapReason
+from runctl.model.spec import SpecOrigin
 from runctl.protocol.membership import HighWaterMarks
 from runctl.runs.tables import CONTROL, DUMPS, RUNS
 
@@ -47,11 +50,16 @@ def test_backup_refills_an_empty_store(api, run_command, backup_path):
     assert run_command("store", "backup", backup_path, "--json").parse_json()["key_count"] == len(api.store.entries)
     assert stat.S_IMODE(backup_path.stat().st_mode) == 0o600
     values = {key: entry.value for key, entry in api.store.entries.items()}
+    [spec] = read_table(api, SPEC)
+    del values[HISTORY_HEAD.prefix]
     erase_store(api)
 
     assert api.client.restore_store(backup_path, dry_run=True).restored_key_count == len(values)
     assert not api.store.entries
     assert run_command("store", "restore", backup_path).exit_code == 0
+    applied_time = read_table(api, SPEC)[0].applied_time
+    assert applied_time > spec.applied_time
+    values[SPEC.prefix] = SPEC.encode(replace(spec, applied_time=applied_time, origin=SpecOrigin.RESTORED))
     assert values.items() <= {key: entry.value for key, entry in api.store.entries.items()}.items()
     assert operator.get_config() == config
 

@@ -6,6 +6,7 @@ import contextlib
 import pytest
 import yaml
 
+from runctl.api.errors import UnavailableError
 from runctl.api.schemas.replicas import FollowRequest
 from runctl.capacity.drills import list_drill_margins
 from runctl.capacity.tables import DRILLS
@@ -90,3 +91,9 @@ def test_drill_shows_the_lowest_margin_and_headroom_of_all_cells(api):
         api.store.apply_transaction(Transaction({}, {DRILLS.build_key(number, cell): DRILLS.encode(report)}))
     drill = api.client.get_dump(number)
     assert (drill.bottleneck, drill.min_ring_headroom_s) == ("throughput of cell 1", 1.5)
+
+
+def test_move_and_rebalance_do_not_wait_for_the_unavailable_cell(api):
+    for send_command in (api.client.rebalance_slots, lambda: api.client.move_slots(list_cell_slots(api, 1)[:1])):
+        with pytest.raises(UnavailableError, match="no active controller of cell 1 answers, so no slot was moved"):
+            send_command()

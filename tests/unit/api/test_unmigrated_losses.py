@@ -23,4 +23,4 @@ def test_loss_index_of_format_1_is_unavailable_until_it_is_migrated():
         await cache.refresh_losses()
 
     asyncio.run(refresh_twice())
-    assert cache.list_losses([Mock(start_tick=0, stop_tick=30)]) == [(0, Stream.RAW, gap)]
+    assert cache.list_losses([Mock(start_tick=0, capture_end_tick=30)]) == [(0, Stream.RAW, gap)]

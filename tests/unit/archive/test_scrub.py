@@ -225,3 +225,32 @@ async def test_report_distinguishes_an_unreadable_copy_from_a_damaged_one(tmp_pa
     await Scrubber(repository).start_check(NAME)
     copy = (await Archiver(repository, None).handle_poll(None, build_poll())).changes[NAME]
     assert (copy.state, copy.read_error) == (CopyState.DAMAGED, "")
+
+
+@pytest.mark.parametrize("damage", [None, "no manifest", "truncated"])
+@run_in_loop
+async def test_staged_file_that_returns_after_the_start_is_adopted_or_deleted(tmp_path, damage):
+    await stage_from_logs(open_repository(tmp_path))
+    for name in ("files", "manifests"):
+        (tmp_path / name).rename(tmp_path / f"unmounted-{name}")
+    repository = open_repository(tmp_path)
+    path = repository.get_path(NAME, CopyState.STAGED)
+    (tmp_path / "unmounted-files").replace(tmp_path / "files")
+    # The manifest may return a moment after the data file.
+    await repository.load_returned_copies()
+    if damage != "no manifest":
+        (tmp_path / "unmounted-manifests").replace(tmp_path / "manifests")
+    if damage == "truncated":
+        path.write_bytes(path.read_bytes()[:-1])
+    await repository.load_returned_copies()
+    assert (path.exists(), NAME in repository.copies) == (damage is None, damage is None)
+
+
+@run_in_loop
+async def test_file_that_is_being_written_is_no_remainder_of_a_crash(tmp_path):
+    repository = open_repository(tmp_path)
+    async with repository.reserve_staged_path(NAME) as path:
+        path.write_bytes(b"unfinished")
+        for _ in range(3):
+            await repository.load_returned_copies()
+        assert path.exists()

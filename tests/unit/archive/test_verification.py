@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from runctl.archive.tables import get_fragment_table
 from runctl.archive.verification import check_block
-from runctl.model.blocks import build_gap_block, mark_overruns
+from runctl.model.blocks import apply_indexed_reasons, build_gap_block
 from runctl.model.chunks import Blob
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import Stream
@@ -47,11 +47,13 @@ def test_disagreement_with_the_loss_index_is_a_violation():
     assert "tick=110 is missing from the loss index" in problem
 
 
-def test_skipped_range_is_split_only_at_an_indexed_overrun():
-    block = build_gap_block(0, Stream.RAW, Gap(50, 150, GapReason.NOT_REQUESTED))
-    parts = mark_overruns(block, [Gap(80, 100, GapReason.ALERT_LATE), LOSS])
-    assert [(part.start_tick, part.end_tick, part.gap_reason) for part in parts] == [
-        (50, 100, "not_requested"),
+@pytest.mark.parametrize("stored_reason", [GapReason.NOT_REQUESTED, GapReason.CAUSE_UNKNOWN])
+def test_provisional_gap_gets_the_reasons_of_the_loss_index(stored_reason):
+    block = build_gap_block(0, Stream.RAW, Gap(50, 150, stored_reason))
+    losses = [Gap(80, 100, GapReason.ALERT_LATE), LOSS, Gap(120, 130, GapReason.STORAGE_LOST)]
+    assert [(part.start_tick, part.end_tick, part.gap_reason) for part in apply_indexed_reasons(block, losses)] == [
+        (50, 80, stored_reason),
+        (80, 100, "alert_late"),
         (100, 120, "ring_overrun"),
-        (120, 150, "not_requested"),
+        (120, 150, stored_reason),
     ]

@@ -62,7 +62,7 @@ def test_check_warns_of_cabling_and_disks_that_do_not_survive_a_rack_loss(tmp_pa
     overrides = {PLACEMENT: {"rack": "r1"}, "modules.m1.frontends.0.raw_bytes_per_s": 1.7e9}
     (tmp_path / "cluster.yaml").write_text(format_document(build_profile("small", overrides)))
     cabling, disks = run_cli_json(None, "config", "check", "-f", tmp_path / "cluster.yaml")["warnings"]
-    assert "losing rack r1 leaves capacity for only 0 of slots" in cabling
+    assert cabling == "losing rack r1 would leave no capacity for 11 slots"
     assert "the file has 8 storage disks" in disks
 
 

@@ -49,6 +49,11 @@ def test_agent_cache_keeps_working_address(tmp_path):
     assert open_cache(tmp_path).record.working_address == Address("127.0.0.2", 7400)
 
 
+def test_log_state_keeps_forgotten_tick():
+    record = read_sample_record("forgotten_tick.json", SLOTS, SLOTS.build_key(0))
+    assert [(state.skipped, state.forgotten_tick) for state in record.logs.values()] == [(((40, 50),), 30)]
+
+
 def test_compressed_response_is_readable():
     record = read_sample_record("compressed_response.json", COMMANDS, COMMANDS.build_key("2f" * 16))
     assert len(record.response) < 1000

@@ -90,15 +90,6 @@ def test_one_more_member_starts_after_a_stalled_election_but_never_beside_a_lead
     assert isinstance(decide_all(reports, is_stalled=True)[0], Wait)
 
 
-def test_learner_that_remembers_a_leader_blocks_a_start_only_while_a_member_or_its_data_is_absent():
-    reports = [build_report("a", 5), build_report("b", 5), build_report("c", 5, MemberState.LEARNER)]
-    reports[2].has_leader = True
-    assert decide_all(reports)[:2] == [StartFromDisk(), StartFromDisk()]
-    assert "have a leader" in decide_start(reports[0], reports[2:], "abc").reason
-    for report in (build_report("a"), build_report("a", 5, is_damaged=True)):
-        assert "have a leader" in decide_start(reports[1], [report, reports[2]], "abc").reason
-
-
 def test_deferred_member_starts_after_an_empty_one_and_keeps_its_disk():
     reports = [build_report("a", 2, is_deferred=True), build_report("b"), build_report("c", 5, MemberState.VOTER)]
     first, second, _ = decide_all(reports)

@@ -3,11 +3,11 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from runctl.controller.cell.slots.log_index import ExtentIndex
 from runctl.etcd.keys import EXTENTS
 from runctl.etcd.mirror import TableView
 from runctl.etcd.store import Entry
 from runctl.model.ticks import to_ticks
+from runctl.slot_control.state.log_index import ExtentIndex
 from tests.support.leases import SLOT, STREAM, build_extent
 
 FIRST_SECOND = 1_800_000_000

@@ -10,21 +10,22 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from runctl.controller.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.keys import SLOTS, Table
 from runctl.etcd.migration import OLD_SLOTS
 from runctl.model.formats import UnsupportedFormatError
 from runctl.protocol.membership import HighWaterMarks
+from runctl.recovery.rollback_detector import STATE_FILE, ObservedState, RollbackDetector, load_observed_state
 from runctl.runs.tables import RUNS
 from tests.support.storage_node import run_in_loop
 
 SAMPLE_DIRECTORY = Path(__file__).parent / "samples"
+TABLE_PACKAGES = ("etcd", "runs", "capacity")
 
 
 def list_tables():
-    packages = map(importlib.import_module, ("runctl.etcd", "runctl.runs", "runctl.capacity", "runctl.controller"))
+    packages = [importlib.import_module(f"runctl.{name}") for name in TABLE_PACKAGES]
     names = [
         item.name for package in packages for item in pkgutil.walk_packages(package.__path__, f"{package.__name__}.")
     ]

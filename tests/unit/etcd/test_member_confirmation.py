@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import Mock
 
-from runctl.etcd import daemon
+from runctl.etcd_supervisor import daemon
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.node.spec_codec import pack_spec

@@ -9,7 +9,7 @@ from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.frontend_faults import FrontendFault
 
 
-@pytest.mark.parametrize("size", [0, 1, 255, 4096, 2**20 - 1, 3_000_001])
+@pytest.mark.parametrize("size", [0, 1, 255, 4096, 2**14, 2**20 - 1, 2**20, 3_000_001, 2**26 + 70_000])
 def test_combined_checksum_is_that_of_the_concatenation(size):
     first, second = random.Random(0).randbytes(100), random.Random(1).randbytes(size)
     assert combine_checksums(crc32c(first), crc32c(second), size) == crc32c(first + second)

@@ -1,7 +1,5 @@
 """No single front-end, wall clock or controller moves the cluster clock."""
 
-import math
-
 import pytest
 
 from runctl.frontend.cluster_clock import ClusterClock
@@ -150,13 +148,19 @@ def test_first_clock_that_is_behind_the_wall_clock_may_lag_until_it_has_lasted(w
     assert driver.clock.get_possible_lag_ticks(driver.now) == 0
 
 
-@pytest.mark.parametrize(("cached_error_s", "expected_delay_s"), [(100, 0), (0, math.inf), (DAY_S, 100), (None, 100)])
-def test_readout_without_a_reference_confirms_a_lead_by_its_cache_or_after_that_lead(cached_error_s, expected_delay_s):
+def test_readout_without_a_reference_confirms_a_lead_after_that_lead():
     driver = ClockDriver(0)
-    if cached_error_s is not None:
-        driver.clock.cached_offset_ticks = driver.compute_tick(cached_error_s) - to_ticks(driver.now)
     elapsed_s = 0
     for duration_s in (3, 95, 5, 200):
         driver.poll_frontends(duration_s, 100)
         elapsed_s += duration_s
-        assert driver.clock.is_confirmed == (elapsed_s > expected_delay_s)
+        assert driver.clock.is_confirmed == (elapsed_s > 100)
+
+
+def test_copied_clock_follows_a_step_of_its_controller():
+    clock = ClusterClock()
+    for now, error_s in enumerate([0, 0, DAY_S, -DAY_S]):
+        tick = to_ticks(10 * DAY_S + now + error_s)
+        clock.copy_reference(ClusterTime(tick, tick, 0.0, True), now, now)
+        assert to_seconds(clock.get_present_tick(now) - tick) == pytest.approx(0, abs=0.01)
+        assert clock.is_confirmed

@@ -13,6 +13,8 @@ from runctl.model.chunks import Fragment, build_data_chunk
 from runctl.model.identifiers import Address
 from runctl.model.spec import ClusterSpec, SlotSpec
 from runctl.model.ticks import floor_to_grid, to_ticks
+from runctl.model.trigger_streams import assign_trigger_streams
+from runctl.model.trigger_types import TriggerTypeSpec
 from runctl.protocol.frontend import RingData
 
 SPEC = ClusterSpec(name="test", slots=(SlotSpec(slot=7, module="m1", frontend=Address("127.0.0.1", 7300)),))
@@ -93,3 +95,10 @@ def test_a_violation_is_named(faults, expected_message):
 )
 def test_clock_skew_is_judged_beyond_the_round_trip(offset_bounds, expected_result):
     assert check_clocks(offset_bounds).result == expected_result
+
+
+def test_frontend_that_cannot_cut_passes_and_gets_no_trigger_request():
+    spec = assign_trigger_streams(replace(SPEC, trigger_types=(TriggerTypeSpec(name="beam", before_s=0, after_s=1),)))
+    checker = FrontendChecker(connection := MockFrontendConnection(), spec)
+    asyncio.run(checker.check_protocol(spec.slots))
+    assert (checker.can_cut, connection.read_count) == (False, 6)

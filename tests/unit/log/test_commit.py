@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from runctl.log.commit import MAX_FRONTEND_GAP_COUNT, MIN_SKIPPED_COUNT, LogFacts, decide_slot
 from runctl.log.fencing import compute_fenced_tick
@@ -214,12 +215,28 @@ def test_decision_forgets_none_of_the_ranges_that_it_skips():
     assert len(record.logs[STREAM].skipped) == len(extents)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a log remembers only MIN_SKIPPED_COUNT old ranges")
-def test_alert_that_no_writer_holds_lists_its_loss_after_many_later_commits():
+@pytest.mark.parametrize(
+    ("trimmed_tick", "archived_skips", "expected"),
+    [(0, [], [(0, 1), (2, 3)]), (2, [], [(2, 3)]), (2, [(0, 1)], [(0, 1), (2, 3)])],
+)
+def test_alert_that_no_writer_holds_lists_its_loss_after_many_later_commits(trimmed_tick, archived_skips, expected):
     record, extents = STEADY, []
-    for end_tick in range(2, 2 * (MIN_SKIPPED_COUNT + 2), 2):
-        extents = [*extents, build_extent(end_tick - 1, end_tick)]
-        facts = {"reported_extents": extents, "expired_tick": end_tick, "requestable_tick": end_tick}
-        record = decide_log(record, build_answers("ab", STEADY, end_tick), requested=[], **facts).record
-    decision = decide_log(record, build_answers("ab", STEADY, end_tick), requested=[(0, 4)], **facts)
-    assert list_gap_ranges(decision.losses[STREAM]) == [(0, 1), (2, 3)]
+    for end_tick in range(2, 2 * (MIN_SKIPPED_COUNT + 3), 2):
+        facts = {"expired_tick": end_tick, "requestable_tick": end_tick}
+        reported = {"committed_extents": extents, "reported_extents": [build_extent(end_tick - 1, end_tick)]}
+        decision = decide_log(record, build_answers("ab", STEADY, end_tick), requested=[], **facts, **reported)
+        record, extents = decision.record, decision.extents[STREAM]
+    assert record.logs[STREAM].skipped[0] == (4, 5)
+    facts |= {"trimmed_tick": trimmed_tick, "archived_skips": archived_skips, "requested": [(0, 4)]}
+    facts["committed_extents"] = [extent for extent in extents if extent.end_tick > trimmed_tick]
+    decision = decide_log(record, build_answers("ab", STEADY, end_tick), **facts)
+    assert list_gap_ranges(decision.losses[STREAM]) == expected
+    assert not decide_log(decision.record, {}, committed_losses=decision.losses[STREAM], **facts).losses
+
+
+def test_forgotten_lease_stays_until_the_expired_ticks_of_an_open_run_have_a_reason():
+    record = replace(HANDOVER, leases=(replace(HANDOVER.leases[0], writer=None), HANDOVER.leases[1]))
+    decision = decide_log(record, build_answers("abc", record, 0), expired_tick=20)
+    assert (decision.record.is_rebuilding, decision.losses) == (True, {})
+    decision = decide_log(record, build_answers("abc", record, 20), expired_tick=25)
+    assert (decision.record.is_rebuilding, decision.losses) == (False, {STREAM: [Gap(0, 20, GapReason.CAUSE_UNKNOWN)]})

@@ -108,3 +108,12 @@ def test_space_on_a_node_that_is_down_does_not_admit_a_priority():
     assert find_min_priority(LEASE, build_nodes(a=ON_RESERVE, c=DOWN)) is Priority.DUMP
     # Without a usable copyset, queued data is kept for the nodes' return.
     assert find_min_priority(LEASE, build_nodes(b=DOWN, c=DOWN)) is Priority.RUN
+
+
+@pytest.mark.parametrize(("is_local", "expected_nodes"), [(True, "ab"), (False, "bc")])
+def test_dump_leaves_a_slow_node_and_returns_early_only_to_a_local_one(is_local, expected_nodes):
+    nodes, choice, copysets = build_nodes(a=NodeStatus(1, is_local=is_local)), None, []
+    for now, delay_s in [(0, 0.0), (2, 0.5), (21, 0.0), (23, 0.0)]:
+        choice = choose_copyset(choice, LEASE, Priority.DUMP, nodes, {"a": delay_s, "b": 0.0, "c": 0.0}, 0.05, now)
+        copysets.append("".join(replica.node for replica in choice.copyset))
+    assert copysets == ["ab", "bc", "bc", expected_nodes]

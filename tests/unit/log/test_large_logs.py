@@ -8,31 +8,31 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from runctl.archive.following import iterate_readable_ranges
 from runctl.archive.source import SavedLog
 from runctl.archive.verification import check_block
-from runctl.controller.batching import BatchCommitter
-from runctl.controller.cell.slots.table import SlotTable
-from runctl.controller.cell.storage.replication import NodeAnswer, StorageSnapshot
 from runctl.etcd.extent_pages import MAX_PAGE_EXTENT_COUNT
 from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import MAX_OPERATION_COUNT, Outcome, build_prefix_range
+from runctl.followers.following import iterate_readable_ranges
 from runctl.log.commit import MAX_CHANGE_COUNT, LogFacts, decide_slot, limit_extent_changes
 from runctl.log.reader import find_first_record
-from runctl.model.blocks import LogRange, build_gap_block, mark_overruns
+from runctl.model.blocks import LogRange, apply_indexed_reasons, build_gap_block
 from runctl.model.extents import list_extent_ranges
 from runctl.model.gaps import Gap, GapReason, list_gap_ranges, merge_observed_losses
 from runctl.model.leases import LogState
 from runctl.model.ticks import MAX_TICK, TickSet
 from runctl.protocol.queries import GetLogLayouts, LogLayout, LogLayoutList
+from runctl.reconciliation.batching import BatchCommitter
 from runctl.runs.coverage import Coverage, compute_gaps
+from runctl.slot_control.state.table import SlotTable
+from runctl.slot_control.storage.replication import NodeAnswer, StorageSnapshot
 from runctl.storage.file_index import ChunkSequence
 from runctl.storage.node_index import NodeIndex
 from tests.support.leases import SLOT, STREAM, build_answers, build_extent
 from tests.support.memory_store import MemoryStore
-from tests.unit.controller.test_replication import build_node
 from tests.unit.log.test_commit import HANDOVER
+from tests.unit.slot_control.test_replication import build_node
 
 ALL_TICKS = [(0, MAX_TICK)]
 REASONS = (GapReason.FRONTEND_DOWN, GapReason.RING_OVERRUN, GapReason.ALERT_LATE)
@@ -98,7 +98,7 @@ def prepare_sequential_read(flap_count):
             record = find_first_record(layout, tick, MAX_TICK)
             assert (record.start_tick, record.end_tick) == (tick, tick + 10)
             if isinstance(record, Gap):
-                [block] = mark_overruns(build_gap_block(SLOT, STREAM, record), layout.losses)
+                [block] = apply_indexed_reasons(build_gap_block(SLOT, STREAM, record), layout.losses)
                 assert check_block(block, tick, 10, layout.losses) == []
             tick = record.end_tick
 

@@ -1,7 +1,7 @@
-import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from runctl.log.batches import queue_parts
 from runctl.log.writer import EXACT_LOSS_COUNT, LogWriter
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.ticks import subtract_ranges
@@ -10,15 +10,20 @@ from tests.support.leases import SLOT, STREAM, build_extent, build_lease, build_
 from tests.support.storage_node import build_chunk
 
 
+def queue_chunk(writer, chunk):
+    queue_parts(writer.build_parts([chunk], Priority.RUN), 0.0)
+
+
 def create_writer(*ranges):
     writer = LogWriter(SLOT, STREAM, build_lease())
     for tick_range in ranges:
-        writer.queue_chunks([build_chunk(*tick_range)], Priority.RUN)
+        queue_chunk(writer, build_chunk(*tick_range))
     return writer
 
 
 def acknowledge_batch(batch, nodes):
-    return [batch.writer.record_sync(batch, replica) for replica in build_replicas(nodes)]
+    [part], copysets = batch.parts, map(batch.record_sync, build_replicas(nodes))
+    return [copyset and part.writer.record_save(batch, part, copyset) for copyset in copysets]
 
 
 def test_batch_is_saved_once_by_acknowledgements_from_two_racks():
@@ -33,7 +38,7 @@ def test_new_epoch_sends_the_queue_again_from_its_first_tick_and_combines_no_ack
     acknowledge_batch(old_batch, "a")
     writer.set_lease(build_lease(2), 1)
     [batch] = writer.queue
-    assert (batch.tick_range, batch.chunks[0].epoch, acknowledge_batch(batch, "b")) == ((1, 4), 2, [None])
+    assert (batch.tick_range, batch.parts[0].chunks[0].epoch, acknowledge_batch(batch, "b")) == ((1, 4), 2, [None])
     assert (acknowledge_batch(old_batch, "b"), writer.queue) == ([build_extent(0, 4)], {})
 
 
@@ -42,7 +47,7 @@ def test_ticks_that_a_peer_saved_or_storage_refused_leave_the_queue():
     writer.skip_ticks(2)
     assert writer.list_queued_ranges() == [(2, 8)]
     writer.add_peer_progress([build_extent(2, 9, epoch=2)], [])
-    writer.queue_chunks([build_chunk(8, 12)], Priority.RUN)
+    queue_chunk(writer, build_chunk(8, 12))
     assert (writer.list_queued_ranges(), writer.extents) == ([(9, 12)], [build_extent(2, 9, epoch=2)])
 
 
@@ -51,7 +56,7 @@ def test_unavailable_ticks_are_saved_again_once():
     writer.set_lease(build_lease(2), 8)
     for expected in ([(2, 4)], []):
         writer.set_unavailable_ranges([(2, 4)])
-        writer.queue_chunks([build_chunk(0, 8)], Priority.RUN)
+        queue_chunk(writer, build_chunk(0, 8))
         assert writer.list_queued_ranges() == expected
         for batch in list(writer.queue):
             acknowledge_batch(batch, "bc")
@@ -63,7 +68,7 @@ def test_read_ticks_stay_queued_until_they_are_saved_or_refused(events):
     for kind, tick in events:
         if kind == "read":
             read.append((tick, tick + 4))
-            writer.queue_chunks([build_chunk(*read[-1])], Priority.RUN)
+            queue_chunk(writer, build_chunk(*read[-1]))
         elif kind == "grant":
             finished.append((0, tick))
             writer.set_lease(build_lease(writer.lease.epoch + 1), tick)
@@ -78,7 +83,9 @@ def test_read_ticks_stay_queued_until_they_are_saved_or_refused(events):
             acknowledge_batch(batches[tick % len(batches)], "ab")
         batches += [batch for batch in writer.queue if batch not in batches]
         assert not subtract_ranges(read, finished + writer.list_queued_ranges())
-        assert all(batch.lease == writer.lease and batch.tick_range[0] >= writer.first_tick for batch in writer.queue)
+        assert all(
+            part.lease == writer.lease and part.tick_range[0] >= writer.first_tick for part in writer.queue.values()
+        )
 
 
 def test_overrun_from_a_writer_that_missed_the_cause_does_not_replace_it():
@@ -106,8 +113,10 @@ def test_old_losses_are_joined_only_with_one_reason_and_across_saved_ticks():
     assert (writer.list_queued_ranges(), writer.list_unsaved_ranges([(0, 20)])) == ([(4, 5)], [(3, 4)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a writer keeps one entry for each change of the reason")
 def test_losses_with_alternating_reasons_do_not_grow_without_limit():
     writer, reasons = create_writer(), [GapReason.FRONTEND_DOWN, GapReason.STORAGE_FULL]
     writer.add_losses([Gap(tick, tick + 1, reasons[tick % 2]) for tick in range(10 * EXACT_LOSS_COUNT)])
     assert len(writer.losses) <= 2 * EXACT_LOSS_COUNT
+    joined, *exact = writer.losses
+    assert joined == Gap(0, 8 * EXACT_LOSS_COUNT + 1, GapReason.CAUSE_UNKNOWN)
+    assert exact == [Gap(tick, tick + 1, reasons[tick % 2]) for tick in range(joined.end_tick, 10 * EXACT_LOSS_COUNT)]

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from runctl.capacity.sizing import compute_sizing, iterate_sizing_warnings
-from runctl.controller.servers import storage_nodes
 from runctl.model.directives import Directives
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import DumpSpec, ServerSpec
+from runctl.reconciliation.servers import storage_nodes
 from tests.simulation.virtual_cluster import build_spec
 
 DUMP_BYTES = 840

@@ -15,7 +15,6 @@ from runctl.model.ticks import to_ticks
         (formatting.format_count, [1, "extent"], "1 extent"),
         (formatting.format_count, [0, "extent"], "0 extents"),
         (formatting.format_count, [1200, "process has", "processes have"], "1,200 processes have"),
-        (formatting.format_percent, [0.1234], "12.3%"),
         (formatting.format_bytes, [999], "999 B"),
         (formatting.format_bytes, [999_999], "1 MB"),
         (formatting.format_rate, [5.25e6], "5.25 MB/s"),

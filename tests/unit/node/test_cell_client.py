@@ -1,7 +1,6 @@
 """Requests about slots reach the active controllers of their cells, and the replies are joined."""
 
 import asyncio
-import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -23,15 +22,10 @@ from runctl.protocol.queries import (
 )
 from runctl.transport.errors import RefusedError, UnreachableError
 from tests.simulation.virtual_cluster import build_spec, replicate_cell
-from tests.simulation.virtual_loop import VirtualLoop
+from tests.simulation.virtual_loop import run_on_virtual_time
 
 # Cell N has the slots 3N to 3N + 2.
 SPEC = replicate_cell(build_spec(2, 10.0), 3)
-
-
-def run_on_virtual_time(coroutine):
-    with contextlib.closing(VirtualLoop()) as loop:
-        return loop.run_until_complete(coroutine)
 
 
 class ScriptedControllers:

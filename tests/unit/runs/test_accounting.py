@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from runctl.api_server.run_views import build_dump_info, build_run_info
+from runctl.api_server.run_views import build_current_run_info, build_dump_info, build_run_info
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import FRONTEND_STREAMS, Stream
 from runctl.model.ticks import to_ticks
@@ -32,11 +32,28 @@ def test_dump_report_separates_late_alerts_from_system_losses_and_pending_ticks(
         (0, "raw", 1010, 1013, "ring_overrun"),
         (0, "raw", 1040, 1050, "pending"),
     ]
-    info = build_dump_info(scenario.spec, dump, rows, to_ticks(1050))
+    info = build_dump_info(scenario.spec, dump, rows, CaptureSnapshot([], [], to_ticks(1050)))
     assert (info.alert_late_ticks, info.system_lost_ticks, info.pending_ticks) == tuple(map(to_ticks, (2, 3, 10)))
     assert (info.state, info.progress, info.saved_ticks) == ("capturing", 0.5, to_ticks(205))
     scenario.apply_transition(1100, dumps.close_dump, 1, True)
-    assert build_dump_info(scenario.spec, scenario.get_dump(1), rows[:1], to_ticks(1101)).state == "incomplete"
+    snapshot = CaptureSnapshot([], [], to_ticks(1101))
+    assert build_dump_info(scenario.spec, scenario.get_dump(1), rows[:1], snapshot).state == "incomplete"
+
+
+def test_settled_dump_with_an_unreadable_file_is_neither_complete_nor_incomplete(scenario):
+    def describe_dump(losses, **options):
+        snapshot = CaptureSnapshot(losses, [], to_ticks(1101), **options)
+        info = build_dump_info(scenario.spec, dump, list(snapshot.iterate_missing(dump)), snapshot)
+        return info.state, info.is_unreadable, info.lost_ticks, info.is_loss_known
+
+    scenario.send_alert(1000)
+    scenario.apply_transition(1100, dumps.close_dump, 1, True)
+    dump, unreadable = scenario.get_dump(1), [LogGap(0, Stream.RAW, build_gap(1010, 1040, "pending"))]
+    assert describe_dump([]) == ("complete", False, 0, True)
+    assert describe_dump(unreadable) == ("capturing", True, 0, False)
+    lost = LogGap(1, Stream.RAW, build_gap(1010, 1011, "ring_overrun"))
+    assert describe_dump([*unreadable, lost]) == ("incomplete", True, to_ticks(1), False)
+    assert describe_dump(unreadable, is_archive_rebuilding=True) == ("capturing", False, 0, False)
 
 
 def test_progress_that_is_not_current_is_unknown_and_counts_neither_as_saved_nor_as_pending(scenario):
@@ -45,7 +62,20 @@ def test_progress_that_is_not_current_is_unknown_and_counts_neither_as_saved_nor
     rows = list_record_gaps(scenario.get_run(1), CaptureSnapshot([], progress, to_ticks(110)))
     assert describe_gaps(rows) == [(0, "reduced", 104, 110, "pending"), (1, "reduced", 104, 110, "unknown")]
     info = build_run_info(scenario.spec, scenario.get_run(1), rows)
-    assert (info.lost_ticks, info.pending_ticks) == (0, None)
+    assert (info.lost_ticks, info.pending_ticks, info.is_loss_known) == (0, None, False)
+    assert build_run_info(scenario.spec, scenario.get_run(1), rows[:1]).is_loss_known
+
+
+@pytest.mark.parametrize(("age_s", "is_loss_known"), [(9, True), (11, False)])
+def test_loss_of_an_open_record_is_unknown_once_a_pending_tick_has_left_the_ring(scenario, age_s, is_loss_known):
+    scenario.start_run(100)
+    dump = scenario.send_alert(105)
+    hole = build_gap(130 - age_s, 131 - age_s, "pending")
+    progress = [LogProgress(slot, stream, to_ticks(130), [hole]) for slot in (0, 1) for stream in FRONTEND_STREAMS]
+    snapshot = CaptureSnapshot([], progress, to_ticks(130))
+    run_info = build_current_run_info(scenario.spec, scenario.get_run(1), snapshot)
+    dump_info = build_dump_info(scenario.spec, dump, list(snapshot.iterate_missing(dump)), snapshot)
+    assert [(info.lost_ticks, info.is_loss_known) for info in (run_info, dump_info)] == [(0, is_loss_known)] * 2
 
 
 def test_ticks_of_a_removed_slot_are_pending_while_the_logs_are_rebuilt(scenario):

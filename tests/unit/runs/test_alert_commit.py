@@ -1,3 +1,5 @@
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
@@ -5,12 +7,16 @@ from runctl.etcd.keys import LIVE_PREFIX
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.store import StoreUnavailableError, build_prefix_range
 from runctl.model.ticks import to_ticks
-from runctl.runs.alert_commit import commit_alert, commit_alerts
-from runctl.runs.dumps import build_alert
+from runctl.runs.alert_commit import commit_alerts, commit_first_alert
+from runctl.runs.dumps import build_alert, sort_acceptances
 from runctl.runs.tables import CONTROL
 from tests.support.memory_store import MemoryStore
 from tests.support.run_control import SPEC
 from tests.support.storage_node import run_in_loop
+
+
+async def commit_alert(mirror, commit, spec, alert):
+    return (await commit_alerts(mirror, commit, spec, [alert]))[alert]
 
 
 @run_in_loop
@@ -62,25 +68,22 @@ async def test_batches_give_the_same_records_as_one_transaction_per_alert(record
     assert batched.get_view(CONTROL).get().dumps == serial.get_view(CONTROL).get().dumps
 
 
-@pytest.mark.parametrize(
-    "order",
-    [
-        (0, 1, 2),
-        pytest.param(
-            (2, 0, 1),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="an alert extends only one of the dumps that it overlaps"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("copy_count", [1, 40])
+@pytest.mark.parametrize("order", list(permutations(range(4))))
 @run_in_loop
-async def test_overlapping_alerts_form_one_dump_in_any_order(order):
-    """After an outage, an API server can record the last alert before the run controller records the earlier ones."""
+async def test_overlapping_alerts_form_one_dump_in_any_order(order, copy_count):
+    """After an outage, API servers can try any of them before the run controller records its batch."""
     first = build_alert(SPEC, "0", "source", None, to_ticks(100), False)
     interval_ticks = (first.stop_tick - first.start_tick) * 2 // 3
     mirror = Mirror(MemoryStore(), build_prefix_range(LIVE_PREFIX))
-    for index in order:
-        alert = build_alert(SPEC, str(index), "source", None, first.accepted_tick + index * interval_ticks, False)
-        await commit_alert(mirror, mirror.commit, SPEC, alert)
-    assert len(mirror.get_view(CONTROL).get().dumps) == 1
+    alerts = [
+        build_alert(SPEC, f"{index}-{copy}", "source", None, first.accepted_tick + index * interval_ticks, False)
+        for copy in range(copy_count)
+        for index in order
+    ]
+    records = [await commit_first_alert(mirror, mirror.commit, SPEC, alert) for alert in alerts]
+    assert records[0].dump_number == 1 and not any(records[1:])
+    await commit_alerts(mirror, mirror.commit, SPEC, sort_acceptances(alerts))
+    [dump] = mirror.get_view(CONTROL).get().dumps.values()
+    assert (dump.start_tick, dump.stop_tick) == (first.start_tick, max(alert.stop_tick for alert in alerts))
+    assert dump.alert_count == len(alerts)

@@ -13,7 +13,7 @@ from runctl.archive.hdf5_writer import Hdf5Writer
 from runctl.archive.tables import convert_chunks
 from runctl.model.archive import ArchiveFile, FileState, build_file_ranges
 from runctl.model.blocks import LogRange
-from runctl.model.chunks import build_gap_chunk, clip_chunk
+from runctl.model.chunks import build_gap_chunk, build_stored_gaps, clip_chunk
 from runctl.model.control import DumpRecord, RunRecord, RunSettings, RunState
 from runctl.model.extents import Extent, StorageReplica, merge_extents
 from runctl.model.gaps import Gap, GapReason
@@ -313,6 +313,34 @@ def test_fault_that_began_long_before_a_concurrent_read_excuses_it_while_it_last
     assert scenario.list_violation_kinds() == set()
 
 
+@pytest.mark.parametrize(
+    ("served_start_s", "fault_s", "last_save_s", "expected_kinds"),
+    [
+        (3, 6, 5, set()),
+        (3, 6, 7, {"hidden"}),
+        (3, None, 5, {"hidden"}),
+        (3, 25, 5, {"hidden"}),
+        (3.02, 6, 5, {"hidden"}),
+        (4, 6, 5, {"hidden"}),
+    ],
+    ids=["killed", "saves after the fault", "no fault", "late fault", "one fragment is skipped", "all are skipped"],
+)
+def test_killed_writer_may_lose_sequential_reads_that_its_later_append_has_overtaken(
+    scenario, served_start_s, fault_s, last_save_s, expected_kinds
+):
+    scenario.read_ring(to_tick(served_start_s), 4, 1)
+    scenario.append_gap(4, GapReason.RING_OVERRUN)
+    scenario.capture_until(last_save_s)
+    if fault_s:
+        append_fault_states(scenario.directory / "frontends", to_tick(fault_s), {OTHER_CONNECTION.peer_host: False})
+    scenario.start_epoch(2)
+    scenario.capture_until(8)
+    assert scenario.list_violation_kinds() == {"hidden"}, "the ring still holds the lost ticks"
+    for end_s in (17, 26):
+        scenario.capture_until(end_s)
+    assert scenario.list_violation_kinds() == expected_kinds
+
+
 def test_live_followers_read_excuses_no_skipped_ticks(scenario):
     live_reads = [RingRead(*LOG, to_tick(3), to_tick(4), 2**30)]
     scenario.rings.read_rings(live_reads, to_tick(4), OTHER_CONNECTION, is_live=True)
@@ -498,6 +526,45 @@ def test_archived_loss_must_be_in_the_loss_index(scenario):
 def test_loss_index_must_not_list_an_extent(scenario):
     scenario.state.losses[LOG] = [Gap(to_tick(2), to_tick(2.02), GapReason.RING_OVERRUN)]
     assert scenario.list_violation_kinds() == {"misreported"}
+
+
+def test_loss_index_must_not_have_a_total_for_ticks_without_stored_gaps(scenario):
+    scenario.state.losses[LOG] = [Gap(to_tick(1), to_tick(3), GapReason.PACKET_LOSS, 1000)]
+    report = scenario.run_audit()
+    assert (set(report.violation_counts), report.lost_ticks_by_reason) == ({"misreported"}, {"packet_loss": 1000})
+
+
+def append_stored_gaps(scenario):
+    """Store a gap from 3 to 3.1 s and another from 4 to 4.1 s, and return their total."""
+    for start_s in (3, 4):
+        chunks = build_stored_gaps(to_tick(start_s), to_tick(start_s + 0.1), SPEC.grid_ticks)
+        scenario.append_chunks([replace(chunk, epoch=scenario.epoch) for chunk in chunks])
+        scenario.capture_until(start_s + 1)
+    return Gap(to_tick(3), to_tick(4.1), GapReason.PACKET_LOSS, to_ticks(0.2))
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize(
+    ("total_count", "error_ticks", "is_valid"),
+    [(1, 0, True), (1, 1, False), (1, -1, False), (0, 0, False), (2, 0, False)],
+)
+def test_totals_must_equal_the_stored_gaps(scenario, monkeypatch, is_archived, total_count, error_ticks, is_valid):
+    # The ledger does not describe a supervised front-end, so it may have dropped these frames.
+    monkeypatch.setattr(ClusterSpec, "supervised_frontends", property(lambda _: {ADDRESS}))
+    total = append_stored_gaps(scenario)
+    scenario.state.losses[LOG] = [replace(total, lost_ticks=total.lost_ticks + error_ticks)] * total_count
+    if is_archived:
+        scenario.archive_and_trim()
+    report = scenario.run_audit()
+    assert set(report.violation_counts) == (set() if is_valid else {"misreported"})
+    assert not is_valid or report.lost_ticks_by_reason == {"packet_loss": total.lost_ticks}
+
+
+def test_stored_gaps_must_not_replace_frames_that_the_frontend_served(scenario):
+    scenario.state.losses[LOG] = [append_stored_gaps(scenario)]
+    for time_s in range(6, 30):
+        scenario.capture_until(time_s)
+    assert scenario.list_violation_kinds() == {"hidden", "misreported"}
 
 
 def test_skipped_lookback_that_the_ring_held_must_be_indexed_as_an_overrun(scenario):

@@ -9,7 +9,7 @@ from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds, to_ticks
 from runctl.sim.bench.chaos.monitor import Execution, ObservedMove
 from runctl.sim.bench.chaos.resources import Usage, iterate_trends
-from runctl.sim.bench.chaos.schedule import Action, CompoundFault, OperatorCommand, Scheduler
+from runctl.sim.bench.chaos.schedule import Action, CompoundFault, OperatorCommand, RackFault, Scheduler
 from runctl.sim.bench.chaos.tolerance import Impact, combine_impacts, iterate_exceeded_limits
 from runctl.sim.faults import FaultKind, build_fault
 from runctl.sim.processes import SimulatedProcess
@@ -116,6 +116,18 @@ def test_9_of_13_control_outages_are_total():
     assert total_count / len(targets) == pytest.approx(9 / 13, abs=0.05)
 
 
+@pytest.mark.parametrize(
+    ("kind", "rack_count"), [(RackFault.TWO_RACK_OUTAGE, 2), (RackFault.POWER_CYCLES, 3), (RackFault.RESTART_WAVE, 4)]
+)
+def test_rack_fault_waits_for_a_recovered_cluster_that_survives_two_racks(kind, rack_count):
+    scheduler = Scheduler(validate_document(build_profile("six-racks"))[0], random.Random(1), [kind])
+    assert scheduler.draw_action(Impact(unreplaced_nodes=frozenset({"storage-r1-s1"})), [], []) is None
+    assert scheduler.draw_action(Impact(needs_rebalance=True), [], []).kind is OperatorCommand.REBALANCE
+    action = scheduler.draw_action(Impact(), [], [])
+    assert (action.kind, len(set(action.target.removeprefix("racks/").split(",")))) == (kind, rack_count)
+    assert action.impact.stops_control and action.impact.unavailable_nodes.isdisjoint(scheduler.long_lived_nodes)
+
+
 def draw_actions(spec, seed):
     """Each action's impact lasts for the next five draws."""
     scheduler = Scheduler(spec, random.Random(seed), KINDS)
@@ -146,6 +158,7 @@ def test_schedule_is_reproducible_and_has_every_kind(profile):
     [
         (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 95, 102.5, True),
         (FaultKind.FRONTEND_DOWN, 0, "ring_overrun", 100, 102, False),
+        (FaultKind.FRONTEND_DOWN, 0, "cause_unknown", 100, 102, False),
         (FaultKind.FRONTEND_DOWN, 23, "frontend_down", 100, 102, False),
         (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 85, 102, False),
         (FaultKind.FRONTEND_DOWN, 0, "frontend_down", 100, 120, False),
@@ -164,6 +177,20 @@ def test_only_a_halted_frontend_or_a_dead_link_explains_a_loss(kind, slot, reaso
 
 
 @pytest.mark.parametrize(
+    ("node_kind", "start_time", "expected"),
+    [("readout", 101, True), ("readout", 80, False), ("readout", 110, False), ("storage", 101, False)],
+)
+def test_loss_of_a_halted_frontend_is_cause_unknown_only_beside_a_failed_witness(node_kind, start_time, expected):
+    spec = SPECS["small"]
+    name = spec.list_nodes(NodeKind(node_kind))[0].name
+    other = Execution(Action(FaultKind.PAUSE, f"process/{name}", Impact(frozenset([name]))), start_time, start_time + 2)
+    execution = Execution(Action(FaultKind.FRONTEND_DOWN, "module/m1"), start_time=100, end_time=102)
+    ticks = {"start_tick": to_ticks(100), "end_tick": to_ticks(102)}
+    gap = GapInfo(slot=0, stream="raw", reason="cause_unknown", is_open=False, **ticks)
+    assert execution.explains_loss(gap, spec, to_seconds, [execution, other]) == expected
+
+
+@pytest.mark.parametrize(
     ("get_usage", "is_flat"),
     [
         (lambda index: Usage(10**8 + index * 2**21, 20), False),
@@ -176,4 +203,20 @@ def test_only_a_halted_frontend_or_a_dead_link_explains_a_loss(kind, slot, reaso
 def test_trend_detects_only_leaks(get_usage, is_flat):
     process = SimulatedProcess(pid=1, name="storage-r1-s1", kind="storage", server="r1-s1", rack="r1")
     [trend] = iterate_trends({process: list(map(get_usage, range(100)))})
+    assert trend.is_flat == is_flat
+
+
+@pytest.mark.parametrize(
+    ("get_usage", "warm_up_count", "is_flat"),
+    [
+        (lambda index: Usage(2**23 * min(index, 60), 20), 60, True),
+        (lambda index: Usage(2**23 * index, 20), 100, True),
+        (lambda index: Usage(2**23 * index, 20), 60, False),
+        (lambda index: Usage(10**8, 20 + index), 100, False),
+    ],
+    ids=["plateau", "before-plateau", "leak-after-plateau", "file-leak-before-plateau"],
+)
+def test_memory_of_etcd_is_judged_after_its_plateau(get_usage, warm_up_count, is_flat):
+    process = SimulatedProcess(pid=1, name="etcd-r1-s3", kind="etcd", server="r1-s3", rack="r1")
+    [trend] = iterate_trends({process: list(map(get_usage, range(100)))}, {process: warm_up_count})
     assert trend.is_flat == is_flat

@@ -16,6 +16,7 @@ from runctl.protocol.frontend import RingRead
 from runctl.sim.frontend.clock import open_clock
 from runctl.sim.frontend.generator import StreamGenerator
 from runctl.sim.frontend.ledger import Seek, SessionWriter, read_ledgers
+from runctl.sim.frontend.noise import NOISE_PAGE_BYTES, generate_noise
 from runctl.sim.frontend.server import Rings
 from runctl.sim.frontend.settings import (
     Burst,
@@ -28,6 +29,8 @@ from runctl.sim.frontend.settings import (
     prepare_frontends,
     read_plan,
 )
+from runctl.transport.buffers import get_memory_file
+from runctl.transport.codec import encode_value
 from runctl.transport.frames import MAX_FRAME_BYTES
 
 ADDRESS = Address("127.0.0.1", 7300)
@@ -187,10 +190,32 @@ def test_slots_can_be_added_but_recorded_traffic_cannot_change(tmp_path):
     assert [traffic.seed for traffic in read_plan(directory).streams] == [1, 1, 1]
 
 
-def test_chunks_generated_into_used_buffers_equal_the_audits():
-    traffic = StreamTraffic(seed=1, slot=0, stream=Stream.RAW, bytes_per_s=100e6, grid_ticks=GRID_TICKS)
-    chunks = StreamGenerator(traffic).build_chunks(
-        0, 20 * GRID_TICKS, 2**30, lambda size: memoryview(bytearray(b"x") * size)
-    )
-    assert not chunks[0].data.view.readonly
+@pytest.mark.parametrize("bytes_per_s", [5e6, 100e6])
+def test_noise_that_is_generated_on_demand_gives_the_same_chunks(bytes_per_s):
+    traffic = StreamTraffic(seed=1, slot=0, stream=Stream.RAW, bytes_per_s=bytes_per_s, grid_ticks=GRID_TICKS)
+    chunks = StreamGenerator(traffic, generate_noise).build_chunks(0, 20 * GRID_TICKS, 2**30)
+    assert all(map(is_chunk_intact, chunks))
     assert chunks == StreamGenerator(traffic).build_chunks(0, 20 * GRID_TICKS, 2**30)
+
+
+def test_large_payloads_are_sent_from_a_memory_file():
+    chunks = create_generator(1.7e9).build_chunks(BOOT_TICK, MAX_TICK, 16 * 2**20)
+    _, buffers = encode_value(chunks)
+    file_bytes = sum(len(buffer) for buffer in buffers if get_memory_file(buffer))
+    assert file_bytes > 0.99 * sum(len(chunk.data) for chunk in chunks)
+    assert b"".join(buffers) == b"".join(chunk.data.view for chunk in chunks)
+
+
+@pytest.mark.parametrize("bytes_per_s", [20e6, 1.7e9])
+def test_large_payloads_repeat_no_bytes_within_64_mib(bytes_per_s):
+    """A compressor finds a repetition only in its window, and that of `xz -9` has this size."""
+    chunks = create_generator(bytes_per_s).build_chunks(BOOT_TICK, MAX_TICK, 64 * 2**20)
+    payloads = [fragment.payload for chunk in chunks for fragment in iterate_fragments(chunk)]
+    # The noise is the end of a payload, and is cut at multiples of its page size.
+    pages = [
+        bytes(payload[end_offset - 16 : end_offset])
+        for payload in payloads
+        for end_offset in range(len(payload), 32, -NOISE_PAGE_BYTES)
+    ]
+    assert len(set(pages)) == len(pages) > 16_000
+    assert len(lzma.compress(payloads[0])) > len(payloads[0])

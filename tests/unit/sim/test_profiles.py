@@ -94,3 +94,11 @@ def test_production_has_the_layout_of_the_example():
     assert spec.cabled_servers == example.cabled_servers
     assert spec.cells == example.cells
     assert len(spec.cells) == 12
+
+
+def test_real_rate_has_six_fast_slots_and_a_disk_beside_every_writer():
+    spec, settings = validate_document(build_profile("real-rate"))
+    assert Counter(slot.raw_bytes_per_s for slot in spec.slots) == {1.7e9: 6, 1e6: 48}
+    assert len({slot.frontend for slot in spec.slots if slot.raw_bytes_per_s == 1.7e9}) == 6
+    assert all(len(node.server.disks) == 6 for node in spec.list_nodes(NodeKind.READOUT))
+    assert settings.checksum_disks and not spec.list_nodes(NodeKind.ARCHIVER)

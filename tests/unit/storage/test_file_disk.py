@@ -2,16 +2,22 @@
 
 import asyncio
 import errno
+import gc
 import os
+import weakref
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from runctl.model.chunks import Blob
 from runctl.protocol.storage import Append, AppendResult, ReadLog
+from runctl.storage import group_commit
 from runctl.storage.disk import BLOCK_SIZE, DiskSpan
 from runctl.storage.file_disk import STAGING_BYTES, FileDisk
 from runctl.storage.offline import iterate_stored_chunks, list_log_files
-from runctl.transport.buffers import acquire_buffer
+from runctl.transport.buffers import acquire_buffer, get_memory_file
 from runctl.transport.codec import decode_value, encode_value
 from tests.support.storage_node import LOG_ID, build_chunk, build_fragments, run_in_loop, start_storage
 
@@ -51,7 +57,7 @@ async def test_large_chunks_are_written_from_their_receive_buffers(disk, tmp_pat
         new_chunks = [build_chunk(tick, tick + 1, size) for tick, size in enumerate(sizes, len(chunks))]
         chunks += new_chunks
         header, buffers = encode_value(Append([node.build_entry(new_chunks)]))
-        body = acquire_buffer(sum(map(len, buffers)), aligned_offset=len(chunks))
+        body = acquire_buffer(sum(map(len, buffers)) + len(chunks))[len(chunks) :]
         body[:] = b"".join(buffers)
         appends.append(decode_value(Append, header, body))
     pwritev, copied_sizes = os.pwritev, []
@@ -117,3 +123,37 @@ async def test_append_to_a_deleted_file_is_not_acknowledged(disk, tmp_path):
     await node.append_chunks(build_chunk(0, 1))
     list_log_files(tmp_path)[0].unlink()
     assert await node.append_chunks(build_chunk(1, 2)) is AppendResult.DISK_FAILED
+
+
+@run_in_loop
+async def test_failed_write_frees_its_buffers_without_the_garbage_collector(disk, monkeypatch):
+    node, chunk = await start_storage(disk), build_chunk(0, 1, 2**21)
+    buffer = acquire_buffer(len(chunk.data))
+    buffer[:], exporter = chunk.data.view, weakref.ref(buffer.obj)
+    monkeypatch.setattr(os, "fdatasync", raise_enospc)
+    # A captured record would keep the error.
+    monkeypatch.setattr(group_commit.logger, "disabled", True)
+    gc.disable()
+    try:
+        assert await node.append_chunks(replace(chunk, data=Blob(buffer))) is AppendResult.DISK_FAILED
+        del buffer
+        async with asyncio.timeout(20):
+            while exporter() is not None:
+                await asyncio.sleep(0.01)
+    finally:
+        gc.enable()
+    await node.stop()
+
+
+@run_in_loop
+async def test_large_spans_are_read_with_one_call_per_run_into_memory_files(disk, monkeypatch):
+    content = os.urandom(6 * 2**20)
+    await disk.append_durably("file", 0, [content])
+    adjacent = [DiskSpan(7, 1_000_001), DiskSpan(1_000_008, 0), DiskSpan(1_005_000, 900_000)]
+    spans = [*adjacent, DiskSpan(5 * 2**20 + 1, 2**21), DiskSpan(3, 2**20)]
+    preadv = Mock(wraps=os.preadv)
+    monkeypatch.setattr(os, "preadv", preadv)
+    results = await disk.read_spans("file", spans, bypass_cache=False)
+    assert results == [content[offset : offset + size] for offset, size in spans]
+    assert preadv.call_count == 3
+    assert all(map(get_memory_file, results))

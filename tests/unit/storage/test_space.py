@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from runctl.protocol.storage import AppendResult, GetInventory, HeldRange, LogInventory, Priority
+from runctl.storage.space import SpaceAccount
 from tests.support.memory_disk import MemoryDisk
 from tests.support.storage_node import (
     LOG_ID,
@@ -169,3 +170,13 @@ async def test_fences_and_deletion_work_after_the_capacity_is_lowered_below_the_
     assert (await node.fence_log((0, 2))).held == [HeldRange(0, end_tick, 1)]
     await node.trim_log(end_tick)
     assert await node.append_chunks(build_chunk(end_tick, end_tick + 1), epoch=2) is AppendResult.SYNCED
+
+
+def test_dump_of_unknown_size_gets_half_of_the_space_that_other_programs_leave():
+    space = SpaceAccount(
+        0, None, is_dump_size_unknown=True, file_system_total_bytes=2**40, file_system_free_bytes=2**36
+    )
+    space.add_usage(2**34)
+    assert (space.min_priority, space.dump_reserve_bytes) == (Priority.RUN, 2**35)
+    space.add_usage(2**34)
+    assert space.min_priority is Priority.DUMP

@@ -4,7 +4,7 @@ import mmap
 
 import psutil
 
-from runctl.transport.buffers import acquire_buffer, release_unused_buffers
+from runctl.transport.buffers import ACQUISITIONS_PER_SPARE, acquire_buffer, get_address, release_unused_buffers
 
 BUFFER_BYTES = 16 * 2**20
 
@@ -24,3 +24,16 @@ def test_buffers_of_a_backlog_are_unmapped_while_a_smaller_flow_keeps_its_own():
     assert psutil.Process().memory_info().rss < peak_bytes - 7 * BUFFER_BYTES
     # A newly mapped buffer is zero.
     assert [buffer[0] for buffer in [acquire_buffer(BUFFER_BYTES) for _ in range(3)]] == [ord("x"), ord("x"), 0]
+
+
+def test_fast_flow_keeps_the_buffers_of_its_peak():
+    fill_buffers(4)
+    for _ in range(3):
+        for _ in range(4 * ACQUISITIONS_PER_SPARE):
+            acquire_buffer(BUFFER_BYTES)
+        release_unused_buffers()
+    assert [buffer[0] for buffer in [acquire_buffer(BUFFER_BYTES) for _ in range(4)]] == [ord("x")] * 4
+
+
+def test_smallest_and_largest_interval_of_a_real_slot_share_a_buffer():
+    assert len({get_address(acquire_buffer(size)) for size in (17_000_000, 51_000_000)}) == 1

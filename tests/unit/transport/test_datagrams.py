@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 from contextlib import closing
 
 import pytest
@@ -26,3 +27,19 @@ async def test_heartbeat_arrives(family, host):
                 network.send_datagram([address], heartbeat)
                 await asyncio.sleep(0.01)
     assert messages[0] == heartbeat
+
+
+@pytest.mark.parametrize("clock_step_s", [0, -3600, 3600])
+@run_in_loop
+async def test_age_of_a_datagram_is_bounded_after_a_step_of_the_wall_clock(clock_step_s, monkeypatch):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        address = Address(*probe.getsockname())
+    network, start_time, read_wall_clock = TcpNetwork([bytes(32)]), time.monotonic(), time.time
+    monkeypatch.setattr(time, "time", lambda: read_wall_clock() + clock_step_s)
+    with closing(network.listen_datagrams(address)) as listener:
+        async with asyncio.timeout(30):
+            while not (messages := listener.receive_aged_datagrams()):
+                network.send_datagram([address], Heartbeat("readout-a-0", 1, 1))
+                await asyncio.sleep(0.05)
+    assert 0 <= messages[0][1] <= time.monotonic() - start_time

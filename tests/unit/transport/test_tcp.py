@@ -12,11 +12,12 @@ from runctl.model.identifiers import Address
 from runctl.protocol.base import Done
 from runctl.protocol.queries import GetHealth, GetSlots
 from runctl.protocol.storage import LogData
-from runctl.transport import handshake
+from runctl.transport import handshake, tcp
 from runctl.transport.buffers import acquire_buffer, get_memory_file
 from runctl.transport.connection import Router
 from runctl.transport.datagrams import decode_datagram, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, RefusedError, UnreachableError
+from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
 from runctl.transport.peers import PeerPool
 from runctl.transport.standing import MAX_STRIPE_COUNT, StandingConnections
 from runctl.transport.tcp import TcpNetwork
@@ -133,6 +134,27 @@ async def test_closing_during_a_bulk_transfer_fails_the_call_and_releases_the_so
             await asyncio.sleep(0.01)
 
 
+@pytest.mark.parametrize("is_read", [True, False])
+@run_in_loop
+async def test_long_send_queue_closes_only_a_connection_that_is_too_slow_for_it(is_read, monkeypatch):
+    monkeypatch.setattr(tcp, "MAX_SEND_QUEUE_BYTES", 2**20)
+    monkeypatch.setattr(tcp, "MAX_FULL_QUEUE_DELAY_S", 20 if is_read else 0.05)
+    listener = await start_server(Done)
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+    await connection.call(GetHealth(), 20)
+    [server], loop = listener._connections, asyncio.get_running_loop()
+    message = LogData([build_chunk(0, 1, 2**20)] * 60)
+    if is_read:
+        connection.send(message)
+        assert await connection.call(GetHealth(), 20) == Done()
+    else:
+        loop.remove_reader(server._channel.socket.fileno())
+        connection.send(message)
+        await asyncio.sleep(0.1)
+        with pytest.raises(UnreachableError, match="left more than 1048576 bytes unread"):
+            await connection.call(GetHealth(), 20)
+
+
 @run_in_loop
 async def test_only_bulk_messages_leave_a_slow_connection_and_the_stripes_close_with_it():
     router, changed = Router(), asyncio.Event()
@@ -237,7 +259,7 @@ def test_daemons_of_different_releases_refuse_each_other():
 
     with pytest.raises(AuthenticationError, match=r"versions 1 to 1, .* install the same release"):
         asyncio.run(connect_networks(TcpNetwork, OldNetwork))
-    with pytest.raises(AuthenticationError, match="versions 3 to 3"):
+    with pytest.raises(AuthenticationError, match=f"versions {DAEMON_PROTOCOL_VERSION} to {DAEMON_PROTOCOL_VERSION}"):
         asyncio.run(connect_networks(OldNetwork, TcpNetwork))
 
 

@@ -35,6 +35,8 @@ class FileInfo(ResponseModel):
     sha256: str
     copies: list[FileCopyInfo]
     offsite_copy: OffsiteCopyInfo | None = None
+    # The files with which it shares ticks. They are about to be rewritten under new names.
+    overlapping_files: list[str] = []
 
 
 class FilesRequest(CommandRequest):
@@ -54,7 +56,7 @@ class MarkCopiedResult(ResponseModel):
 
 
 class ReleaseRequest(FilesRequest):
-    """Without `force`, it is refused if a real dump has no recorded off-site copy, or a check cannot be made."""
+    """Without `force`, it is refused if a file lacks a required off-site mark, or a check cannot be made."""
 
     reason: NonBlankText
     dry_run: bool = False

@@ -1,8 +1,10 @@
 """The base classes and field types of all request and response bodies."""
 
+import contextlib
+import operator
 import re
 import secrets
-from typing import Annotated
+from typing import Annotated, Any, Self
 from unicodedata import normalize
 
 from pydantic import (
@@ -12,11 +14,15 @@ from pydantic import (
     BeforeValidator,
     ConfigDict,
     Field,
+    ModelWrapValidatorHandler,
     PlainSerializer,
+    PrivateAttr,
     WithJsonSchema,
     field_validator,
+    model_validator,
 )
 
+from runctl.model.history import HistoryPosition, join_request_id, split_request_id
 from runctl.model.names import validate_name
 from runctl.model.ticks import MAX_TICK, Tick
 from runctl.model.times import parse_timestamp
@@ -63,6 +69,14 @@ def _check_text(value: object) -> None:
             _check_text(item)
 
 
+def _convert_integer(value: Any) -> Any:
+    if not isinstance(value, int) and hasattr(value, "__index__"):
+        # Every NumPy array has the method, but only a scalar one is an integer.
+        with contextlib.suppress(TypeError):
+            return operator.index(value)
+    return value
+
+
 def generate_request_id() -> str:
     return secrets.token_hex(12)
 
@@ -79,6 +93,12 @@ class RequestModel(BaseModel):
 
     model_config = ConfigDict(extra="forbid", allow_inf_nan=False)
 
+    @field_validator("*", mode="before")
+    @classmethod
+    def convert_integers(cls, value: object) -> object:
+        """pydantic converts an integer that is no `int`, such as NumPy's, through a float, which rounds a tick."""
+        return list(map(_convert_integer, value)) if isinstance(value, list) else _convert_integer(value)
+
     @field_validator("*")
     @classmethod
     def check_encodable(cls, value: object) -> object:
@@ -91,6 +111,30 @@ class CommandRequest(RequestModel):
     """A request that the server applies at most once per `request_id`, so the client may resend it."""
 
     request_id: str = Field(default_factory=generate_request_id, min_length=1, max_length=200)
+    # From the suffix of the request ID that was given, which `request_id` does not have.
+    _history_position: HistoryPosition | None = PrivateAttr(None)
+
+    @model_validator(mode="wrap")
+    @classmethod
+    def split_history_position(cls, fields: Any, validate: ModelWrapValidatorHandler[Self]) -> Self:
+        if not (isinstance(fields, dict) and isinstance(fields.get("request_id"), str)):
+            return validate(fields)
+        request_id, position = split_request_id(fields["request_id"])
+        request = validate(fields | {"request_id": request_id})
+        request._history_position = position
+        return request
+
+    @property
+    def history_position(self) -> HistoryPosition | None:
+        return self._history_position
+
+    @history_position.setter
+    def history_position(self, position: HistoryPosition | None) -> None:
+        self._history_position = position
+
+    @property
+    def full_request_id(self) -> str:
+        return join_request_id(self.request_id, self._history_position)
 
 
 class ErrorBody(ResponseModel):

@@ -1,10 +1,11 @@
 """Bodies of the endpoints that read saved data."""
 
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
-from pydantic import computed_field
+from pydantic import Field, computed_field
 
 from runctl.api.schemas.base import JsonTick, JsonTickCount, NormalizedName, RequestModel, ResponseModel
+from runctl.model.control import MAX_RUN_DURATION_S
 from runctl.model.formatting import format_bytes, format_count, format_slot_time
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
@@ -17,13 +18,19 @@ class DataSelection(RequestModel):
     """One run, one dump, or else all runs and dumps between both ticks; and filters that narrow it."""
 
     run: int | None = None
-    dump: int | None = None
+    dump: int | Literal["latest"] | None = None
     # Range notation, such as "0-3,7".
     slots: str | None = None
     module: NormalizedName | None = None
     # Widened to the grid.
     start_tick: JsonTick | None = None
     end_tick: JsonTick | None = None
+    # Only this many seconds from `start_tick`, or else from the start of the run or dump.
+    first_s: float | None = Field(default=None, gt=0, le=MAX_RUN_DURATION_S)
+
+    def resolve_dump(self, plan: "ReadPlan") -> Self:
+        """Further requests must read the same dump as `plan`, even if a newer one starts."""
+        return self.model_copy(update={"dump": plan.number}) if self.dump == "latest" else self
 
 
 class PlannedGap(ResponseModel):
@@ -50,6 +57,8 @@ class ReadPlan(ResponseModel):
     # False if the selection may still grow past `stop_tick`.
     is_final: bool
     logs: list[PlannedLog]
+    # No fragment crosses a multiple of it, so a read may start and end there.
+    grid_ticks: JsonTickCount | None = None
 
     def list_saved_ranges(self, log: PlannedLog) -> list[TickRange]:
         masked_ranges = [(gap.start_tick, gap.end_tick) for gap in log.masked_gaps]
@@ -69,6 +78,9 @@ class VerificationReport(ResponseModel):
     lost_ticks: JsonTickCount = 0
     pending_ticks: JsonTickCount = 0
     released_ticks: JsonTickCount = 0
+    # The client counts the trigger records of a whole run.
+    record_count: int = 0
+    incomplete_record_count: int = 0
 
     # False if the run or dump had not ended, so that only its beginning was read.
     is_final: bool = True
@@ -103,6 +115,9 @@ class VerificationReport(ResponseModel):
         ):
             if tick_count:
                 findings.append(f"{label}: {format_slot_time(tick_count)} {state}")
+        if self.incomplete_record_count:
+            records = format_count(self.record_count, "trigger record")
+            findings.append(f"INCOMPLETE RECORDS: {self.incomplete_record_count} of {records}")
         if not self.is_final:
             findings.append("NOT ENDED: more data will follow")
         return findings
@@ -119,6 +134,8 @@ class ExportReport(ResponseModel):
     # Fragments whose payload does not match its CRC-32C. The files hold them as they were received.
     corrupt_fragment_count: int = 0
     corrupt_slots: list[SlotId] = []
+    # The selection has a run that took triggers. The files lack its trigger records.
+    omits_trigger_records: bool = False
 
 
 class LogPosition(ResponseModel):

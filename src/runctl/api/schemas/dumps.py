@@ -112,6 +112,8 @@ class DumpInfo(ResponseModel):
 
     number: int
     state: DumpState
+    # True while an archive file of the dump has no readable copy. Its ticks are pending, so `state` is not `complete`.
+    is_unreadable: bool = False
     is_drill: bool
     is_clamped: bool
     start_tick: JsonTick
@@ -120,6 +122,10 @@ class DumpInfo(ResponseModel):
     requested_ticks: JsonTickCount
     saved_ticks: JsonTickCount | None
     lost_ticks: JsonTickCount
+    # False if `lost_ticks` is only a lower bound: `pending_ticks` is null, or some remain after the end.
+    is_loss_known: bool = True
+    # True if `lost_ticks` includes a part of a `packet_loss` total, which is divided in proportion to time.
+    is_loss_estimated: bool = False
     alert_late_ticks: JsonTickCount
     system_lost_ticks: JsonTickCount
     pending_ticks: JsonTickCount | None

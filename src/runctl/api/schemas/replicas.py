@@ -24,11 +24,27 @@ JsonUnreadRanges = dict[SlotId, Annotated[list[tuple[JsonTick, JsonTick]], After
 JsonEpochs = dict[SlotId, Annotated[int, Field(ge=0, le=MAX_EPOCH)]]
 
 
+class RewindInfo(ResponseModel):
+    """A step back of the clock has moved a position from `end_tick` to `start_tick`, at the Unix time `start_time`."""
+
+    start_tick: JsonTick
+    end_tick: JsonTick
+    start_time: float = Field(allow_inf_nan=False)
+
+
+class FirstStartInfo(ResponseModel):
+    """The position that every slot had at the first start of a process, and the seconds since then."""
+
+    tick: JsonTick
+    age_s: float
+
+
 class FollowRequest(RequestModel):
     stream: StreamName = "reduced"
     # Read the rings too. Their fragments have epoch 0, and may never be saved.
     live: bool = False
     unread: JsonUnreadRanges
+    # The fragments of a slot that this lacks have epoch 0.
     epochs: JsonEpochs = {}
     wait_s: float = Field(default=0.0, ge=0, le=30)
 
@@ -42,6 +58,7 @@ class CheckpointRequest(RequestModel):
     live: bool = False
     unread: JsonUnreadRanges = {}
     epochs: JsonEpochs = {}
+    rewinds: dict[SlotId, RewindInfo] = {}
     state: str | None = Field(default=None, max_length=MAX_STATE_LENGTH)
 
 
@@ -51,6 +68,12 @@ class CheckpointInfo(ResponseModel):
     unread: JsonUnreadRanges
     state: str
     epochs: JsonEpochs = {}
+    # The slots of `unread` that have left the share. Each is read only up to its tick.
+    end_ticks: dict[SlotId, JsonTick] = {}
+    rewinds: dict[SlotId, RewindInfo] = {}
+    # In the reply to a start: the slots whose checkpoint may be lost. The ticks before `unread` are an `unknown` gap.
+    unknown_slots: list[SlotId] = []
+    first_start: FirstStartInfo | None = None
 
 
 class SlotShare(CheckpointInfo):

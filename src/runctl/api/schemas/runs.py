@@ -16,6 +16,7 @@ from runctl.api.schemas.base import (
     ResponseModel,
     UserText,
 )
+from runctl.api.schemas.triggers import TriggerStatistics
 from runctl.model.control import MAX_RUN_DURATION_S, MIN_RUN_DURATION_S, DeferredAction, PartitionState, RunState
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import SlotId, Stream
@@ -181,6 +182,10 @@ class RunInfo(RunSettingsInfo):
     stop_tick: JsonTick | None
     start_time: datetime
     lost_ticks: JsonTickCount
+    # False if `lost_ticks` is only a lower bound: `pending_ticks` is null, or some remain after the end.
+    is_loss_known: bool = True
+    # True if `lost_ticks` includes a part of a `packet_loss` total, which is divided in proportion to time.
+    is_loss_estimated: bool = False
     # Null while no controller can say what is saved.
     pending_ticks: JsonTickCount | None
     deferred_action: DeferredAction | None
@@ -235,6 +240,8 @@ class RunDescription(RunInfo):
     pauses: list[tuple[JsonTick, JsonTick | None]]
     exclusions: list[ExclusionInfo]
     losses: list[SlotLoss]
+    # Null if the run takes no triggers, or if its records cannot be counted now.
+    triggers: TriggerStatistics | None = None
 
 
 class GapInfo(ResponseModel):
@@ -246,6 +253,10 @@ class GapInfo(ResponseModel):
     end_tick: JsonTick
     reason: GapReason
     is_open: bool
+    # The ticks of the range that have no data: all of them, unless `reason` is `packet_loss`.
+    missing_ticks: JsonTickCount = 0
+    # The row is a part of a `packet_loss` total, and `missing_ticks` is in proportion to its length.
+    is_estimated: bool = False
 
 
 class GapGroup(ResponseModel):
@@ -280,6 +291,8 @@ class UptimeInfo(ResponseModel):
     all_live_s: float
     meets_goal: bool
     downtime_slot_s: dict[str, float]
+    # True if the downtime includes a part of a `packet_loss` total, which is divided in proportion to time.
+    is_estimated: bool = False
 
 
 class DeadIntervalInfo(ResponseModel):

@@ -49,6 +49,7 @@ class SlotInfo(ResponseModel):
     process: str | None
     pid: int | None
     standby_server: str | None
+    auxiliary_server: str | None = None
     move_count: int
     storage_servers: list[str]
     saved_tick: JsonTick
@@ -58,6 +59,8 @@ class SlotInfo(ResponseModel):
     # Both are null while the controller has no report that it can confirm.
     unsaved_age_s: float | None
     ring_headroom_s: float | None
+    # Above 0 if no controller has answered in time. `state` is then unknown, and the other fields are up to this old.
+    age_s: int = 0
 
 
 class SlotDescription(SlotInfo):

@@ -2,7 +2,10 @@
 
 from datetime import datetime
 
+from pydantic import Field
+
 from runctl.api.schemas.base import JsonTick, ResponseModel
+from runctl.api.schemas.triggers import TriggerStatistics
 from runctl.model.health import Health
 from runctl.model.identifiers import SlotId
 
@@ -23,13 +26,17 @@ class ExclusionStatus(ResponseModel):
 
 
 class PartitionStatus(ResponseModel):
-    """`state` is "unknown" on an API server that has not reached etcd since it started."""
+    """`state` is "unknown" on an API server that has not reached etcd since it started.
+
+    `triggers` is of the open run, and is a few seconds old. It is absent if the run takes none, or if unknown.
+    """
 
     name: str
     state: str
     health: Health
     run_number: int | None
     modules: list[str]
+    triggers: TriggerStatistics | None = Field(default=None, exclude_if=lambda value: value is None)
 
 
 class OpenDump(ResponseModel):
@@ -51,10 +58,19 @@ class FollowerInfo(ResponseModel):
     lag_s: float
 
 
+class ServerRings(ResponseModel):
+    """The rings of `slots` are in the memory of `server`, so those slots lose data if it fails."""
+
+    server: str
+    slots: list[SlotId]
+
+
 class ClusterStatus(ResponseModel):
     """`health` is the worst partition's. `reasons` describe the `conditions` that lower it, each after its root cause.
 
     Figures are null without an active controller. If `is_store_available` is false, run state is the last known.
+    `tolerated_rack_loss_count` is 0, 1 or 2: how many more racks may fail together, even without a control plane,
+    while every included slot goes on saving.
     """
 
     name: str
@@ -80,15 +96,19 @@ class ClusterStatus(ResponseModel):
     max_unsaved_age_s: float | None = None
     min_ring_headroom_s: float | None = None
     stale_write_count: int | None = None
+    tolerated_rack_loss_count: int | None = None
     followers: list[FollowerInfo] = []
+    server_rings: list[ServerRings] = []
     unacknowledged_alarm_count: int
+    history_position: str | None = None
 
-    def is_dump_in_progress(self) -> bool | None:
+    def is_dump_in_progress(self, includes_drills: bool = True) -> bool | None:
         """Return None if that is unknown: without etcd, only another API server may know of an alert."""
-        if self.is_store_available:
-            return bool(self.open_dumps)
+        dumps = [dump for dump in self.open_dumps if includes_drills or not dump.is_drill]
+        if self.is_store_available and all(partition.state != "unknown" for partition in self.partitions):
+            return bool(dumps)
         # A recorded dump stays in `open_dumps` until etcd returns, even after its window.
-        is_open = any(self.present_tick is None or self.present_tick < dump.stop_tick for dump in self.open_dumps)
+        is_open = any(self.present_tick is None or self.present_tick < dump.stop_tick for dump in dumps)
         return is_open or None
 
 

@@ -26,13 +26,19 @@ class Principal(ResponseModel):
     role: Role
 
 
+class Identity(Principal):
+    """`history_position` is what a client appends to a new request ID, after an `@`."""
+
+    history_position: str | None = None
+
+
 class ReplicaPrincipal(Principal):
     """A replica of a declared process."""
 
     replica: str
     epoch: int
     # As in `ReplicaClaims`.
-    partition: str | None = Field(default=None, exclude=True)
+    partition: str = Field(default="", exclude=True)
 
 
 class TokenInfo(Principal):

@@ -15,14 +15,15 @@ from runctl.api_server.auth import Operator, Viewer
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.history import HistoryQuery, read_history_with_ids
-from runctl.api_server.outage_alarm import OutageAlarm
+from runctl.api_server.notifications.dump_notifier import DumpNotifier
+from runctl.api_server.notifications.outage_alarm import OutageAlarm
 from runctl.api_server.status_cache import StatusCache
 from runctl.etcd.shift_tables import ALARM_HISTORY, ALARMS
 from runctl.model.alarms import Alarm, end_shelving, get_severity, sort_alarms
 from runctl.model.formatting import format_duration
 
 router = APIRouter()
-SERVICES = [OutageAlarm]
+SERVICES = [OutageAlarm, DumpNotifier]
 
 
 def _build_alarm_info(alarm: Alarm) -> AlarmInfo:

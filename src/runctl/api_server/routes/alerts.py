@@ -31,11 +31,13 @@ from runctl.api_server.auth import AlertSource, AnyRole, Expert
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import commit_control_command, fetch_present_tick, get_mirrored_control
 from runctl.api_server.routes.dumps import describe_dump
+from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.token_registry import TokenRegistry
 from runctl.api_server.window_delivery import WindowDelivery
 from runctl.etcd.process_tables import REPLICAS
 from runctl.etcd.shift_tables import TOKENS
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.control import Alert
 from runctl.model.health import Condition
 from runctl.model.names import REPLICA_PRINCIPAL_PREFIX
 from runctl.model.spec import ClusterSpec
@@ -43,13 +45,14 @@ from runctl.model.ticks import MAX_TICK, Tick, to_seconds, to_ticks
 from runctl.runs import dumps
 from runctl.runs.change import ControlChange
 from runctl.runs.notices import decode_notice, parse_notice
-from runctl.runs.tables import build_alert_key
+from runctl.runs.tables import CONTROL, build_alert_key
 
 router = APIRouter()
 SERVICES = [WindowDelivery, AlertDispatcher, AlertCorrector, RefusalLog, IgnoredAlertLog]
 
 # How long the reply waits for the progress of a dump that had begun before the request.
 _PROGRESS_TIMEOUTS_S = {Disposition.ACCEPTED: 0.1, Disposition.DUPLICATE: 1.0}
+_MUTE_CHECK_TIMEOUT_S = 0.1
 _NOTICE_SCHEMA = {"requestBody": {"required": True, "content": {"application/json": {"schema": {"type": "object"}}}}}
 
 
@@ -82,7 +85,8 @@ async def send_alert(
     context: Context, principal: AlertSource, request: AlertRequest, submission: SubmissionQuery
 ) -> AlertResult:
     """Start or extend a dump, and wait until the slots' writers hold it. This needs no run, lock or etcd quorum."""
-    if principal.name in get_mirrored_control(context).muted_sources:
+    was_muted = context.get_service(StoreGuard).is_source_muted(principal.name)
+    if was_muted and await _confirm_mute(context, principal.name):
         return await _ignore_alert(context, principal, submission, request.id, Disposition.MUTED)
     warnings = []
     present_tick = await fetch_present_tick(context) or submission.issued_tick
@@ -94,14 +98,16 @@ async def send_alert(
     issued_tick = submission.issued_tick or present_tick
     trigger_tick = _compute_trigger_tick(context.spec, request, issued_tick)
     accepted_tick = dumps.choose_accepted_tick(issued_tick, present_tick)
-    alert_id = await _resolve_alert_id(context, request, to_seconds(present_tick - trigger_tick))
-    alert = dumps.build_alert(context.spec, alert_id, principal.name, trigger_tick, accepted_tick, request.is_drill)
+    alert = dumps.build_alert(context.spec, request.id, principal.name, trigger_tick, accepted_tick, request.is_drill)
     alert = replace(alert, request_id=submission.request_id, delay_ticks=max(0, accepted_tick - issued_tick))
+    trigger_age_s = to_seconds(present_tick - trigger_tick)
+    alert = replace(alert, id=await _resolve_alert_id(context, request, alert, trigger_age_s))
     corrector = context.get_service(AlertCorrector)
     corrector.add_alert(alert, is_trigger_relative=request.trigger_time is None and request.trigger_tick is None)
     confirm_token = partial(context.get_service(TokenRegistry).confirm_principal, principal)
     try:
-        acknowledgement = await context.get_service(AlertDispatcher).dispatch_alert(alert, confirm_token)
+        dispatcher = context.get_service(AlertDispatcher)
+        acknowledgement = await dispatcher.dispatch_alert(alert, confirm_token, was_muted=was_muted)
     except UnauthenticatedError:
         corrector.discard_alert(alert)
         raise
@@ -113,7 +119,9 @@ async def send_alert(
         offset_s = to_seconds(first.trigger_tick - first.accepted_tick)
         warnings.append(f"the trigger time is {offset_s:+.1f} s from the detector time, so it was clamped")
     if number is None:
-        warnings.append("etcd did not answer; the agents hold the alert, and the dump is numbered when etcd returns")
+        warnings.append(
+            "etcd has not recorded the alert yet; the agents hold it, and `runctl get dumps` lists it later"
+        )
     disposition = Disposition.ACCEPTED if first.request_id == alert.request_id else Disposition.DUPLICATE
     if disposition is Disposition.DUPLICATE:
         corrector.discard_alert(alert)
@@ -127,6 +135,16 @@ async def send_alert(
         "warnings": warnings,
     }
     return AlertResult.model_validate(fields | await _fetch_progress(context, principal, acknowledgement, disposition))
+
+
+async def _confirm_mute(context: ApiContext, source: str) -> bool:
+    """The mirror may lack an unmute for a while before this server notices that it has lost contact with etcd."""
+    try:
+        control, _ = await context.read_record(CONTROL, timeout_s=_MUTE_CHECK_TIMEOUT_S)
+    except StoreUnavailableError:
+        return False
+    is_verified = context.get_service(StoreGuard).get_verified_count() is not None
+    return is_verified and control is not None and source in control.muted_sources
 
 
 @router.post("/alerts/notice", openapi_extra=_NOTICE_SCHEMA)
@@ -192,7 +210,7 @@ def _compute_trigger_tick(spec: ClusterSpec, request: AlertRequest, issued_tick:
     return Tick(max(0, issued_tick - to_ticks(request.trigger_age_s or 0)))
 
 
-async def _resolve_alert_id(context: ApiContext, request: AlertRequest, trigger_age_s: float) -> str:
+async def _resolve_alert_id(context: ApiContext, request: AlertRequest, alert: Alert, trigger_age_s: float) -> str:
     """Return the recorded ID that a late alert duplicates, or else its own.
 
     Two replicas of a trigger see other slots, so they can name one burst differently. A timely second alert only
@@ -202,6 +220,7 @@ async def _resolve_alert_id(context: ApiContext, request: AlertRequest, trigger_
     spec = context.spec
     if not request.equivalent_ids or trigger_age_s <= spec.ring_depth_s - spec.dump.pretrigger_s:
         return request.id
+    context.get_service(AlertDispatcher).capture_expiring_ticks(alert, request.equivalent_ids)
     alert_ids = [request.id, *request.equivalent_ids]
     keys = [build_alert_key(alert_id, request.is_drill) for alert_id in alert_ids]
     try:

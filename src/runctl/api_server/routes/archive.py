@@ -62,7 +62,9 @@ class _ReleasePlan(ResponseModel):
 def _describe_file(location: FileLocation) -> FileInfo:
     file = location.file
     slots = format_slots(log_range.slot for log_range in iterate_log_ranges(file.stream, file.ranges))
-    return FileInfo.model_validate(asdict(file) | {"slots": slots, "copies": location.copies})
+    return FileInfo.model_validate(
+        asdict(file) | {"slots": slots, "copies": location.copies, "overlapping_files": location.overlapping_files}
+    )
 
 
 def _matches_file(search: str, file: FileInfo, utc_offset_s: float) -> bool:

@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import time
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
@@ -30,6 +29,7 @@ from runctl.config.changes import (
     list_removed_data_nodes,
     list_unsafe_changes,
 )
+from runctl.etcd.addresses import list_member_servers
 from runctl.etcd.keys import DIRECTIVES, SLOTS, SPEC
 from runctl.etcd.members import explain_unsafe_member_change
 from runctl.etcd.process_tables import RESTART
@@ -37,12 +37,14 @@ from runctl.etcd.shift_tables import CONFIG_FILES, CONFIGS, ConfigRecord, SlotCo
 from runctl.etcd.store import MAX_TRANSACTION_BYTES, StoreUnavailableError, Transaction
 from runctl.model.cells import assign_cells
 from runctl.model.control import ControlRecord
+from runctl.model.departures import extend_departures
 from runctl.model.directives import Directives
 from runctl.model.formatting import format_bytes, format_count
 from runctl.model.gaps import GapReason
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec, NodeSpec
-from runctl.model.ticks import MIN_TICK
+from runctl.model.ticks import MIN_TICK, Tick, ceil_to_grid
+from runctl.model.trigger_streams import assign_trigger_streams
 from runctl.protocol.maintenance import DrainState, GetDrainStatus
 from runctl.protocol.queries import GetSlots
 from runctl.runs.change import ControlChange
@@ -170,8 +172,10 @@ async def _plan_apply(
         if request.text.removeprefix("\ufeff") == await _read_text(context, generation):
             return Decision(result, None, compares)
         return Decision(result, None, compares | await check_all_control_locks(context, principal), puts)
+    spec = assign_trigger_streams(spec, old_spec)
     cells = assign_cells(spec, old_spec.cells if old_spec else ())
-    applied_time = max(time.time(), old_spec.applied_time if old_spec else 0.0)
+    present_time = context.read_cluster_time()
+    applied_time = max(present_time, old_spec.applied_time if old_spec else 0.0)
     spec = replace(spec, generation=generation, assigned_cells=cells, applied_time=applied_time)
     if old_spec:
         if may_be_truncated and is_truncated_copy(
@@ -179,29 +183,35 @@ async def _plan_apply(
         ):
             cause = "the file is a truncated copy of the applied one; if that is intended, end it with a comment line"
             raise ConfigError(request.filename, [(request.text.rstrip().count("\n") + 1, cause)])
-        transaction = await _plan_transition(context, principal, old_spec, spec)
+        transaction, tick = await _plan_transition(context, principal, old_spec, spec)
+        spec = replace(spec, departures=extend_departures(old_spec, spec, tick))
         compares.update(transaction.compares)
         puts.update(transaction.puts)
-    record = ConfigRecord(generation=generation, time=time.time(), operator=principal.name, changes=changes)
+    record = ConfigRecord(generation=generation, time=present_time, operator=principal.name, changes=changes)
     if old_spec and (old_counts := count_module_slots(old_spec)) != count_module_slots(spec):
-        tick = context.clock.get_present_tick() or spec.convert_time_to_tick(context.node_context.read_wall_clock())
-        record = replace(record, slot_count_change=SlotCountChange(tick, old_counts))
+        record = replace(record, slot_count_change=SlotCountChange(_estimate_present_tick(context, spec), old_counts))
     puts |= {SPEC.build_key(): SPEC.encode(spec), CONFIGS.build_key(generation): CONFIGS.encode(record)}
     if sum(map(len, puts.values())) > MAX_TRANSACTION_BYTES // 2:
         raise TooLargeError(f"the resolved configuration exceeds {format_bytes(MAX_TRANSACTION_BYTES // 2)}")
     return Decision(result, f"applied generation {generation}: {_summarize_changes(changes)}", compares, puts)
 
 
+def _estimate_present_tick(context: ApiContext, spec: ClusterSpec) -> Tick:
+    return context.clock.get_present_tick() or spec.convert_time_to_tick(context.node_context.read_wall_clock())
+
+
 async def _plan_transition(
     context: ApiContext, principal: Principal, old_spec: ClusterSpec, spec: ClusterSpec
-) -> Transaction:
-    """Refuse an unsafe change, or return the guards and the run-control writes that go with it."""
+) -> tuple[Transaction, Tick]:
+    """Refuse an unsafe change, or return the guards and the run-control writes that go with it, and its tick."""
     (control, control_revision), (directives, directives_revision) = await asyncio.gather(
         read_control_for_change(context), context.read_record(DIRECTIVES)
     )
     added_keys = [SLOTS.build_key(slot) for slot in spec.slots_by_id if slot not in old_spec.slots_by_id]
     entries = (await context.store.get_keys(added_keys)).entries
     causes = list(list_unsafe_changes(old_spec, spec, [SLOTS.decode(value) for _, value, _ in entries if value]))
+    if list_member_servers(old_spec) != list_member_servers(spec):
+        await context.store.probe_members()
     voter_count = await context.store.count_voters()
     if cause := explain_unsafe_member_change(old_spec, spec, context.store.list_voting_servers(), voter_count):
         causes.append(cause)
@@ -220,7 +230,8 @@ async def _plan_transition(
     apply_spec_change(change, old_spec, saved_ticks)
     transaction = change.build_transaction(control_revision)
     puts = {**transaction.puts, **_build_directive_puts(directives or Directives(), old_spec, spec)}
-    return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, puts)
+    tick = ceil_to_grid(max(_estimate_present_tick(context, spec), change.control.last_tick), spec.grid_ticks)
+    return Transaction({**compares, **transaction.compares, DIRECTIVES.prefix: directives_revision}, puts), tick
 
 
 def _build_directive_puts(directives: Directives, old_spec: ClusterSpec, spec: ClusterSpec) -> dict[str, bytes]:

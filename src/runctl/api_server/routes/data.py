@@ -26,12 +26,11 @@ from runctl.api_server.auth import Viewer
 from runctl.api_server.blocks_response import BlocksResponse
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
+from runctl.api_server.read_cache import ReadCache
 from runctl.api_server.read_plans import build_read_plan
 from runctl.api_server.read_queues import ReadQueues
 from runctl.api_server.removed_slots import resolve_removed_streams
 from runctl.api_server.store_guard import StoreGuard
-from runctl.archive.following import has_unlocated_range
-from runctl.archive.read_cache import ReadCache
 from runctl.archive.source import (
     MAX_LOGS_PER_READ,
     DataSource,
@@ -42,8 +41,9 @@ from runctl.archive.source import (
     SavedLog,
 )
 from runctl.archive.verification import LogVerification, verify_log
+from runctl.followers.following import has_unlocated_range
 from runctl.log.reader import UnreadableRangeError
-from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, iterate_records, raise_epochs
+from runctl.model.blocks import Block, LogId, LogRange, build_gap_block, clear_epochs, iterate_records, raise_epochs
 from runctl.model.gaps import Gap, GapReason
 from runctl.model.identifiers import SlotId, Stream, StreamName
 from runctl.model.names import MAX_SLOT_ID
@@ -107,13 +107,14 @@ async def read_log(
     stream: StreamName = "reduced",
     wait_s: Annotated[float, Query(ge=0, le=30)] = 0,
     include_pending: bool = False,
-    min_epoch: Annotated[int, Query(ge=0, le=MAX_EPOCH)] = 0,
+    min_epoch: Annotated[int | None, Query(ge=0, le=MAX_EPOCH)] = None,
 ) -> Response:
     """Return a saved prefix of the range as blocks. The body is empty if nothing is saved within `wait_s`.
 
     `start_tick` must be on the grid, or the end of a block that an earlier request returned. With
     `include_pending`, a pending range at `start_tick` that has saved data after it is returned as one `pending` block.
-    A follower gives the last epoch that it has received as `min_epoch`, and gets no lower one.
+    A follower gives the last epoch that it has received as `min_epoch`, and gets no lower one. Without it,
+    a read with `wait_s` or without `end_tick` has epoch 0.
     """
     _check_end_tick(context, end_tick)
     log_range = LogRange(slot, Stream(stream), start_tick, end_tick)
@@ -131,8 +132,10 @@ async def read_log(
         pending = subtract_ranges(clip_ranges(log.layout.pending, start_tick, end_tick), log.unlocated_ranges)
         if pending and pending[0][0] == start_tick:
             blocks = [build_gap_block(slot, log_range.stream, Gap(*pending[0], GapReason.PENDING))]
-    epochs = {slot: min_epoch}
     is_partial = not blocks and has_unlocated_range({(slot, log_range.stream): log} if log else {}, [log_range])
+    if min_epoch is None and (wait_s or end_tick == MAX_TICK):
+        return BlocksResponse(list(map(clear_epochs, blocks)), is_partial)
+    epochs = {slot: min_epoch or 0}
     return BlocksResponse([raise_epochs(block, epochs) for block in blocks], is_partial)
 
 
@@ -168,7 +171,9 @@ def _check_end_tick(context: ApiContext, end_tick: Tick) -> None:
 async def _verify_selection(context: ApiContext, selection: DataSelection) -> VerificationReport:
     guard = context.get_service(StoreGuard)
     recovery_state = await guard.read_recovery_state()
-    plan, logs = await build_read_plan(context, context.get_service(DataService).source, selection)
+    plan, logs = await build_read_plan(
+        context, context.get_service(DataService).source, selection, has_trigger_streams=True
+    )
     locations: FileLocations = {}
 
     async def verify_logs(planned_logs: list[PlannedLog]) -> list[LogVerification]:
@@ -197,6 +202,9 @@ async def _verify_selection(context: ApiContext, selection: DataSelection) -> Ve
     violations = [violation for result in results for violation in result.violations]
     if violations and (recovery_state.is_in_progress or await guard.read_recovery_state() != recovery_state):
         raise UnavailableError(f"etcd is being recovered, and {violations[0]}; see `runctl status`")
+    # A returned file is catalogued before its losses leave the index, and the plan's copy of the index is older still.
+    if violations and len(violations) == sum(result.outdated_loss_count for result in results):
+        raise UnavailableError(f"a returned archive file is cancelling a loss, and {violations[0]}; try again")
     report = VerificationReport(pending_ticks=plan.count_pending_ticks(), is_final=plan.is_final)
     for result in results:
         report.add_report(VerificationReport.model_validate(result))

@@ -2,16 +2,18 @@
 
 import re
 from collections.abc import AsyncIterator
+from http import HTTPStatus
 from typing import Annotated
 
-from fastapi import APIRouter, Header, Query, Response
-from fastapi.responses import StreamingResponse
+from fastapi import APIRouter, Header, Query, Request, Response
+from fastapi.responses import JSONResponse, StreamingResponse
 
-from runctl.api.errors import BadInputError, NotFoundError, UnavailableError
+from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, UnavailableError
 from runctl.api.schemas.base import NormalizedName
 from runctl.api.schemas.data import BINARY_MEDIA_TYPE
 from runctl.api_server.auth import Viewer
 from runctl.api_server.context import ApiContext, Context
+from runctl.api_server.preconditions import evaluate_preconditions, is_range_applicable
 from runctl.api_server.read_queues import ReadQueues
 from runctl.archive.source import QUERY_TIMEOUT_S, READ_BYTES
 from runctl.log.reader import CONNECT_TIMEOUT_S, READ_TIMEOUT_S
@@ -27,6 +29,7 @@ _RANGE_PATTERN = re.compile(r"bytes=(?:([0-9]{1,19})-([0-9]{0,19})|-([0-9]{1,19}
 async def download_file(
     context: Context,
     _: Viewer,
+    request: Request,
     name: str,
     offset: Annotated[int, Query(ge=0)] = 0,
     length: Annotated[int | None, Query(ge=1)] = None,
@@ -35,15 +38,26 @@ async def download_file(
 ) -> Response:
     """Return an archive file, or the bytes that `offset` and `length` or a Range header select.
 
-    The ETag is the SHA-256 of the whole file. `server` names the copy to try first.
+    The ETag is the SHA-256 of the whole file, and If-Match, If-None-Match and If-Range compare it.
+    `server` names the copy to try first.
     """
     locations = (await context.controller.call(GetArchiveFiles(FileSelection((name,))), QUERY_TIMEOUT_S)).files
     if not locations:
         raise NotFoundError(f"{name} has been released or withdrawn; see `runctl get files`")
     file = locations[0].file
     copies = sorted(locations[0].copies, key=lambda copy: (not copy.is_reachable, copy.server != server))
-    headers = {"Accept-Ranges": "bytes", "ETag": f'"{file.sha256}"'}
-    byte_range = _parse_range_header(range_header, file.size_bytes)
+    etag = f'"{file.sha256}"'
+    headers = {"Accept-Ranges": "bytes", "ETag": etag}
+    request_headers = {key: ", ".join(request.headers.getlist(key)) for key in request.headers}
+    match evaluate_preconditions(request_headers, etag):
+        case HTTPStatus.PRECONDITION_FAILED as status:
+            message = f"If-Match does not name the ETag {etag} of {name}; download the whole file again"
+            return JSONResponse({"error": CommandRefusedError.kind, "message": message}, status)
+        case HTTPStatus.NOT_MODIFIED as status:
+            return Response(status_code=status, headers=headers)
+    byte_range = _parse_range_header(
+        range_header if is_range_applicable(request_headers, etag) else "", file.size_bytes
+    )
     start, end = byte_range or (offset, offset + (length or file.size_bytes))
     end = min(end, file.size_bytes)
     if start >= end and byte_range:

@@ -61,10 +61,7 @@ async def list_dumps(context: Context, _: Viewer, selection: RecordQuery) -> lis
 
 async def _build_dump_rows(context: Context, records: Sequence[DumpRecord]) -> list[DumpInfo]:
     snapshot = await read_snapshot(context, records)
-    return [
-        build_dump_info(context.spec, dump, list(snapshot.iterate_missing(dump)), snapshot.present_tick)
-        for dump in records
-    ]
+    return [build_dump_info(context.spec, dump, list(snapshot.iterate_missing(dump)), snapshot) for dump in records]
 
 
 @router.get("/dumps/{number}")
@@ -77,7 +74,7 @@ async def describe_dump(context: Context, _: Viewer, number: RecordNumber) -> Du
     bottlenecks = [drill.bottleneck for drill in drills if drill.bottleneck]
     bottleneck = min(bottlenecks, key=lambda entry: entry.margin, default=None)
     return DumpDescription(
-        **dict(build_dump_info(context.spec, dump, missing, snapshot.present_tick)),
+        **dict(build_dump_info(context.spec, dump, missing, snapshot)),
         exclusions=list(map(build_exclusion_info, dump.exclusions)),
         run_numbers=list_overlapping_numbers(dump, await context.get_service(RunRegistry).list_runs()),
         losses=list_slot_losses(missing),

@@ -15,9 +15,10 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.follower_reads import FollowerReads
 from runctl.api_server.read_queues import ReadQueues
 from runctl.api_server.removed_slots import REMOVED_SLOTS_TIMEOUT_S, resolve_removed_streams
-from runctl.archive.following import SavedBatch, has_unlocated_range, iterate_readable_ranges
-from runctl.model.blocks import LogRange, raise_epochs
-from runctl.model.identifiers import Stream
+from runctl.followers.following import SavedBatch, has_unlocated_range, iterate_readable_ranges, sort_blocks
+from runctl.model.blocks import LogRange, clear_epochs, raise_epochs
+from runctl.model.followers import UnreadRanges
+from runctl.model.identifiers import SlotId, Stream
 from runctl.model.ticks import MIN_TICK, to_seconds
 from runctl.transport.errors import TransportError
 
@@ -34,29 +35,32 @@ async def read_unread_ranges(context: Context, _: Viewer, request: FollowRequest
 
     The body is empty if there is none within `wait_s`.
     """
-    slots, stream = context.spec.slots_by_id, Stream(request.stream)
-    streams = {slot: slots[slot].resolve_stream(stream) for slot in request.unread.keys() & slots.keys()}
+    spec, stream = context.spec, Stream(request.stream)
+    removed = {slot: ranges for slot, ranges in request.unread.items() if slot not in spec.slots_by_id}
+    streams = {slot: spec.slots_by_id[slot].resolve_stream(stream) for slot in request.unread.keys() - removed.keys()}
     try:
-        # A removed slot has no ring, but it keeps its log.
-        if not request.live:
+        if request.live:
+            batch = await _read_live_blocks(context, _list_log_ranges(request.unread, streams), removed, request)
+        else:
             with contextlib.suppress(TransportError, TimeoutError):
                 async with asyncio.timeout(REMOVED_SLOTS_TIMEOUT_S):
-                    streams |= await resolve_removed_streams(context, request.unread, stream)
-        unread = [
-            LogRange(slot, streams[slot], *tick_range)
-            for slot, tick_ranges in request.unread.items()
-            if slot in streams
-            for tick_range in tick_ranges
-        ]
-        if request.live:
-            batch = await _read_live_blocks(context, unread, request.wait_s)
-        else:
-            batch = await _read_saved_blocks(context, unread, request.wait_s)
+                    streams |= await resolve_removed_streams(context, removed, stream)
+            batch = await _read_saved_blocks(context, _list_log_ranges(request.unread, streams), request.wait_s)
     except TransportError as error:
         raise UnavailableError(str(error)) from error
-    # A server that is cut off from etcd lacks the slots that were added since.
-    is_partial = batch.is_partial or not request.unread.keys() <= slots.keys()
-    return BlocksResponse([raise_epochs(block, request.epochs) for block in batch.blocks], is_partial)
+    # A server that is cut off from etcd lacks the slots that were added since, or added again.
+    may_be_added = any(
+        ranges and ranges[-1][1] > spec.departure_ticks.get(slot, MIN_TICK) for slot, ranges in removed.items()
+    )
+    blocks = [
+        raise_epochs(block, request.epochs) if block.slot in request.epochs else clear_epochs(block)
+        for block in batch.blocks
+    ]
+    return BlocksResponse(blocks, batch.is_partial or may_be_added)
+
+
+def _list_log_ranges(unread: UnreadRanges, streams: dict[SlotId, Stream]) -> list[LogRange]:
+    return [LogRange(slot, streams[slot], *part) for slot, parts in unread.items() if slot in streams for part in parts]
 
 
 async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> SavedBatch:
@@ -72,15 +76,20 @@ async def _read_saved_blocks(context: ApiContext, unread: list[LogRange], wait_s
     return batch._replace(is_partial=batch.is_partial or has_unlocated_range(logs, unread))
 
 
-async def _read_live_blocks(context: ApiContext, unread: list[LogRange], wait_s: float) -> SavedBatch:
-    deadline = time.monotonic() + wait_s
+async def _read_live_blocks(
+    context: ApiContext, unread: list[LogRange], removed: UnreadRanges, request: FollowRequest
+) -> SavedBatch:
+    reads = context.get_service(FollowerReads)
+    deadline = time.monotonic() + request.wait_s
     newest_tick = max((log_range.start_tick for log_range in unread), default=MIN_TICK)
     lag_s = max(0.0, to_seconds((context.clock.get_present_tick() or newest_tick) - newest_tick))
     delay_s = LIVE_INTERVAL_S - lag_s
     while True:
         await asyncio.sleep(max(0.0, min(delay_s, deadline - time.monotonic())))
         async with context.get_service(ReadQueues).live_reads.admit_read():
-            batch = await context.get_service(FollowerReads).live.read_batch(unread)
+            batch = await reads.live.read_batch(unread)
+            if removed_blocks := await reads.removed.take_blocks(removed, Stream(request.stream)):
+                batch = batch._replace(blocks=sort_blocks([*batch.blocks, *removed_blocks]))
         if batch.blocks or batch.is_partial or time.monotonic() >= deadline:
             return batch
         delay_s = LIVE_INTERVAL_S

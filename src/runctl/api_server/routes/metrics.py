@@ -12,13 +12,16 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import fetch_present_tick, get_mirrored_control
 from runctl.api_server.live_time import read_recent_segments
 from runctl.api_server.loss_cache import LossCache
+from runctl.api_server.loss_counters import LossCounters
 from runctl.api_server.loss_totals import LossTotals
 from runctl.api_server.metrics import MetricSet
 from runctl.api_server.run_registry import RunRegistry
-from runctl.api_server.slot_statuses import fetch_slot_statuses
+from runctl.api_server.slot_statuses import SlotStatusCache
 from runctl.api_server.status_cache import StatusCache
+from runctl.api_server.triggers.dispatcher import TriggerDispatcher
 from runctl.etcd.replica_tables import REPLICA_ALARMS, parse_replica_key
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.control import CaptureRecord
 from runctl.model.processes import format_replica_name
 from runctl.model.replica_alarms import ReplicaAlarm
 from runctl.protocol.maintenance import GetDisks
@@ -39,6 +42,7 @@ async def get_metrics(context: Context, _: Viewer) -> Response:
     status = (await context.get_service(StatusCache).get_snapshot()).status
     metrics.add_status(status)
     metrics.add_followers(context.spec, status)
+    metrics.add_triggers(context.spec, status, context.get_service(TriggerDispatcher).result_counts)
     processes = None
     if status.active_controller:
         with contextlib.suppress(TransportError, StoreUnavailableError):
@@ -46,15 +50,16 @@ async def get_metrics(context: Context, _: Viewer) -> Response:
             metrics.add_disks((await context.controller.call(GetDisks())).disks)
             processes = (await context.controller.call(GetProcesses())).processes
             metrics.add_processes(context.spec, processes)
-            metrics.add_slots(await fetch_slot_statuses(context))
+            metrics.add_slots(await context.get_service(SlotStatusCache).list_statuses())
     if status.is_store_available:
         with contextlib.suppress(StoreUnavailableError):
             registry = context.get_service(RunRegistry)
             # A settled record has only the losses in the index, so the counter does not fall without a controller.
-            runs = [replace(run, is_settled=True) for run in await registry.list_runs()]
+            runs = [run if run.is_settled else replace(run, is_settled=True) for run in await registry.list_runs()]
             dumps = [replace(dump, is_settled=True) for dump in await registry.list_dumps()]
-            totals = await context.get_service(LossTotals).count_lost_ticks([*runs, *dumps])
-            metrics.add_losses(totals[: len(runs)], totals[len(runs) :])
+            records: list[CaptureRecord] = [*runs, *dumps]
+            record_totals = zip(records, await context.get_service(LossTotals).count_lost_ticks(records), strict=True)
+            metrics.add_losses(await context.get_service(LossCounters).update_counters(record_totals))
             present_tick = await fetch_present_tick(context) or get_mirrored_control(context).last_tick
             metrics.add_live_time(await read_recent_segments(context, present_tick))
             if processes is not None:

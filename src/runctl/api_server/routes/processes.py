@@ -25,12 +25,13 @@ from runctl.api_server.commands import Decision, build_command_key, commit_comma
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import read_control_for_change
 from runctl.api_server.locks import check_all_control_locks, check_control_lock
+from runctl.api_server.release_check import check_installed_releases
 from runctl.etcd.keys import DIRECTIVES
 from runctl.etcd.process_tables import REPLICAS, RESTART
 from runctl.model.events import Event
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import describe_unknown_name
-from runctl.model.processes import RestartRecord
+from runctl.model.processes import RestartRecord, resolve_partition
 from runctl.protocol.processes import GetProcesses, GetReplicas, ProcessState, ProcessStatus, ReadOutput, RestartProcess
 from runctl.transport.errors import UnreachableError
 
@@ -138,8 +139,8 @@ async def restart_process(
 
     async def check_locks() -> dict[str, int]:
         replica, _ = await context.read_record(REPLICAS, name)
-        if replica and replica.process.partition:
-            return await check_control_lock(context, principal, [replica.process.partition])
+        if replica and (partition := resolve_partition(context.spec, replica.process)):
+            return await check_control_lock(context, principal, [partition])
         return await check_all_control_locks(context, principal)
 
     async def decide_restart() -> Decision[ProcessInfo]:
@@ -211,6 +212,7 @@ async def _start_restart(context: ApiContext, principal: Principal, request: Com
             if unknown_racks := [rack for rack in request.racks if rack not in racks]:
                 raise NotFoundError(describe_unknown_name("rack", unknown_racks[0], racks))
             racks = tuple(dict.fromkeys(request.racks)) or racks
+        await check_installed_releases(context, racks)
         new = RestartRecord(
             operator=principal.name,
             start_time=time.time(),

@@ -1,6 +1,6 @@
 """What a replica of a declared process stores about itself. Each write compares its record, and so its epoch."""
 
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable, Iterable
 
 from fastapi import APIRouter
 from msgspec.structs import replace
@@ -12,39 +12,46 @@ from runctl.api.errors import (
     UnavailableError,
 )
 from runctl.api.schemas.base import NormalizedName
-from runctl.api.schemas.replicas import CheckpointInfo, CheckpointRequest, ReplicaAlarmRequest, SlotShare
+from runctl.api.schemas.replicas import (
+    CheckpointInfo,
+    CheckpointRequest,
+    FirstStartInfo,
+    ReplicaAlarmRequest,
+    RewindInfo,
+    SlotShare,
+)
 from runctl.api.schemas.tokens import Principal, ReplicaPrincipal
 from runctl.api.targets import parse_slots_argument
 from runctl.api_server.auth import AnyRole, Viewer
+from runctl.api_server.checkpoint_handover import (
+    correct_checkpoint,
+    fetch_initial_tick,
+    list_withheld_slots,
+    plan_handover,
+)
 from runctl.api_server.context import ApiContext, Context
-from runctl.api_server.control_commands import fetch_present_tick
-from runctl.api_server.moved_slots import find_unread_moved_slots
-from runctl.api_server.removed_slots import find_orphaned_slots, find_unread_removed_slots
+from runctl.api_server.departed_slots import find_finished_slots, find_missed_slots
 from runctl.api_server.replica_epochs import read_current_replica
 from runctl.api_server.store_guard import StoreGuard
-from runctl.etcd.process_tables import REPLICAS, ROLLOUTS
-from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS, parse_replica_key
-from runctl.etcd.store import ABSENT_REVISION, MAX_TRANSACTION_BYTES, Outcome, Transaction, compute_prefix_end
+from runctl.etcd.process_tables import REPLICAS
+from runctl.etcd.replica_tables import CHECKPOINTS, REPLICA_ALARMS
+from runctl.etcd.store import Outcome, Transaction, compute_prefix_end
+from runctl.model.departures import find_latest_departure_tick
 from runctl.model.followers import (
     EMPTY_STATE,
     Checkpoint,
-    FirstStart,
-    SuspendedSlots,
-    UnreadRanges,
+    Rewind,
     assign_slots,
-    collect_dropped_ticks,
-    collect_good_positions,
-    correct_first_positions,
-    find_slots_of_other_versions,
+    find_end_ticks,
+    list_unknown_slots,
     merge_slot_epochs,
-    redistribute_slots,
 )
 from runctl.model.health import format_slots
 from runctl.model.identifiers import SlotId, Stream
 from runctl.model.processes import ReplicaRecord, compute_version_digest, find_process_modules
 from runctl.model.replica_alarms import ReplicaAlarm
-from runctl.model.spec import ClusterSpec
-from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, to_ticks
+from runctl.model.spec import ClusterSpec, ProcessSpec
+from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
 
 router = APIRouter()
 
@@ -63,52 +70,73 @@ async def save_checkpoint(context: Context, principal: AnyRole, request: Checkpo
         is_starting = request.state is None and not request.unread
         stored_unread = old.unread if old else {}
         unread = stored_unread | request.unread
-        removed_slots: set[SlotId] = set()
-        orphaned_slots: set[SlotId] = set()
-        if not request.live:
-            # The stored position decides, so that the request that reaches the end of a removed slot is stored, even
-            # if no other selected slot exists. Otherwise each restart would deliver that slot's last records again.
-            positions = request.unread | stored_unread
-            removed_slots = await find_unread_removed_slots(context, positions, Stream(request.stream))
-            if request.slots is None:
-                removed_slots |= await find_unread_moved_slots(context, replica.process, unread, Stream(request.stream))
-            if replica.index == 0:
-                orphaned_slots = await find_orphaned_slots(context, replica.process.name, request.slots)
-                removed_slots |= orphaned_slots
-        partition = replica.process.partition or ""
-        assignment = _assign_selected_slots(context.spec, replica.process.name, partition, request.slots, removed_slots)
-        assignment |= dict.fromkeys(removed_slots, replica.index)
+        stream, version_digest = Stream(request.stream), compute_version_digest(replica.process)
+        spec, seen_tick = context.spec, old.departure_tick if old else MIN_TICK
+        slots = _select_slots(spec, replica.process.name, replica.process.partition or "", request.slots)
+        requested_slots = None if request.slots is None else set(parse_slots_argument(request.slots))
+
+        def list_end_ticks(held_slots: Iterable[SlotId], checkpoint: Checkpoint | None) -> dict[SlotId, Tick]:
+            is_same_version = checkpoint is not None and checkpoint.version_digest == version_digest
+            return find_end_ticks(spec, held_slots, slots, requested_slots, is_same_version)
+
+        end_ticks = list_end_ticks(unread, old)
+        # The stored position decides, so that the request that reaches the end of a slot is stored, even if no other
+        # selected slot exists. Otherwise each restart would deliver that slot's last records again.
+        for slot in await find_finished_slots(context, unread | stored_unread, end_ticks, stream, request.live):
+            del end_ticks[slot]
+        # A removed replica sends no further checkpoint, and no assignment names its departed slots.
+        orphaned_slots: dict[SlotId, Tick] = {}
+        if replica.index == 0 and requested_slots != slots:
+            for checkpoint in await _read_removed_checkpoints(context, replica.process.name):
+                orphaned_slots |= list_end_ticks(checkpoint.unread, checkpoint)
+        is_partition_share = requested_slots is None and replica.process.partition is not None
+        missed_slots, peer_compares = await find_missed_slots(
+            context, spec, replica.process.name, is_partition_share, seen_tick, slots | unread.keys()
+        )
+        orphaned_slots |= list_end_ticks(missed_slots, None)
+        end_ticks |= orphaned_slots
+        assignment = _assign_slots(context.spec, replica.process.name, slots, request.slots, bool(end_ticks))
+        assignment |= dict.fromkeys(end_ticks, replica.index)
         share = {slot for slot, index in assignment.items() if index == replica.index}
-        first_start = old.first_start if old else None
-        if first_start and not request.live and (present_tick := context.clock.get_confirmed_tick()):
-            wall_time = context.node_context.read_wall_clock()
-            unread = correct_first_positions(unread, first_start, context.spec, present_tick, wall_time)
+        rewinds = {slot: rewind for slot, rewind in (old.rewinds if old else {}).items() if slot not in request.unread}
+        rewinds |= {slot: Rewind(**dict(rewind)) for slot, rewind in request.rewinds.items() if slot in request.unread}
         new = Checkpoint(
-            stream=Stream(request.stream),
+            stream=stream,
             unread=unread,
+            rewinds=rewinds,
             slot_epochs=merge_slot_epochs(unread, [old.slot_epochs if old else {}, request.epochs]),
             state=state,
             is_live=request.live,
             epoch=replica.epoch,
-            version_digest=compute_version_digest(replica.process),
+            version_digest=version_digest,
             heartbeat_tick=MIN_TICK if is_starting else context.clock.get_present_tick() or MIN_TICK,
-            first_start=first_start,
+            first_start=old.first_start if old else None,
             suspended=old.suspended if old else None,
             dropped_ticks=old.dropped_ticks if old else {},
+            end_ticks=end_ticks,
+            departure_tick=max(seen_tick, find_latest_departure_tick(spec)),
         )
         is_handover = not (old and old.unread.keys() == new.unread.keys() == share) or bool(orphaned_slots)
         if is_handover:
-            new, transaction = await _plan_handover(context, replica, assignment, new)
+            new, transaction = await plan_handover(context, replica, assignment, new)
         else:
+            new = correct_checkpoint(context, new)
             transaction = Transaction({}, {} if new == old else {key: CHECKPOINTS.encode(new)})
         # An older store's configuration and positions may not match `state`. A checkpoint with unchanged slots that
         # comes wholly from the request or wholly from the store is consistent in any store, and needs no controller.
         if is_handover or not (is_starting or request.unread.keys() == share):
             await context.get_service(StoreGuard).verify_store()
-        reply.unread = {slot: new.unread[slot] for slot in sorted(new.unread.keys() - new.held_slots)}
+        followed_slots = new.unread.keys() - new.held_slots - list_withheld_slots(context, new)
+        reply.unread = {slot: new.unread[slot] for slot in sorted(followed_slots)}
+        reply.rewinds = {slot: RewindInfo.model_validate(rewind) for slot, rewind in new.rewinds.items()}
+        reply.unknown_slots = sorted(followed_slots.intersection(list_unknown_slots(new)) - request.unread.keys())
+        if new.first_start:
+            age_s = (context.node_context.read_wall_clock() - new.first_start.wall_time).total_seconds()
+            reply.first_start = FirstStartInfo(tick=new.first_start.tick, age_s=max(0.0, age_s))
         reply.state = state
         reply.epochs = new.slot_epochs
-        return replace(transaction, compares={**transaction.compares, key: revision})
+        reply.end_ticks = {slot: end_ticks[slot] for slot in end_ticks.keys() & reply.unread.keys()}
+        return replace(transaction, compares={**transaction.compares, **peer_compares, key: revision})
 
     await _commit_as_replica(context, principal, build_transaction)
     return reply
@@ -119,8 +147,9 @@ async def get_slot_share(context: Context, principal: AnyRole, slots: str | None
     """Return the calling replica's share of the slots as on a first start. This needs no etcd, and stores nothing."""
     caller = _require_replica(principal)
     process_name, _, index = caller.replica.rpartition("-")
-    assignment = _assign_selected_slots(context.spec, process_name, caller.partition, slots)
-    initial_tick = await _fetch_initial_tick(context)
+    selected_slots = _select_slots(context.spec, process_name, caller.partition, slots)
+    assignment = _assign_slots(context.spec, process_name, selected_slots, slots)
+    initial_tick = await fetch_initial_tick(context)
     unread = {slot: [(initial_tick, MAX_TICK)] for slot in assignment if assignment[slot] == int(index)}
     present_tick = context.clock.get_confirmed_tick()
     return SlotShare(unread=unread, state=EMPTY_STATE, present_tick=present_tick, grid_ticks=context.spec.grid_ticks)
@@ -137,7 +166,9 @@ async def get_checkpoint(context: Context, _: Viewer, name: NormalizedName) -> C
     checkpoint = await context.get_service(StoreGuard).read_verified(read_checkpoint)
     if checkpoint is None:
         raise NotFoundError(f"process {name[:100]!r} has no checkpoint; `runctl status` lists the followers")
-    return CheckpointInfo(unread=checkpoint.unread, state=checkpoint.state, epochs=checkpoint.slot_epochs)
+    return CheckpointInfo(
+        unread=checkpoint.unread, state=checkpoint.state, epochs=checkpoint.slot_epochs, end_ticks=checkpoint.end_ticks
+    )
 
 
 @router.post("/replica/alarm")
@@ -171,12 +202,6 @@ def _require_replica(principal: Principal) -> ReplicaPrincipal:
     return principal
 
 
-async def _fetch_initial_tick(context: ApiContext) -> Tick:
-    if (present_tick := await fetch_present_tick(context)) is None:
-        raise UnavailableError("no front-end has given the present tick, at which a new follower starts")
-    return floor_to_grid(present_tick - to_ticks(context.spec.ring_depth_s), context.spec.grid_ticks)
-
-
 async def _commit_as_replica(
     context: ApiContext, principal: Principal, build_transaction: Callable[[ReplicaRecord], Awaitable[Transaction]]
 ) -> None:
@@ -193,74 +218,31 @@ async def _commit_as_replica(
     raise OutcomeUnknownError(f"etcd did not confirm the write of process {principal.replica}; it is safe to repeat it")
 
 
-def _assign_selected_slots(
-    spec: ClusterSpec,
-    process_name: str,
-    partition: str | None,
-    selection: str | None,
-    unread_removed_slots: Set[SlotId] = frozenset(),
-) -> dict[SlotId, int]:
-    """`partition` is that of the running version, as in `ReplicaClaims`. In a rollout, the declared one may differ."""
+def _get_declaration(spec: ClusterSpec, process_name: str) -> ProcessSpec:
     process = next((process for process in spec.processes if process.name == process_name), None)
     if process is None or not process.replicas:
         raise UnavailableError(f"generation {spec.generation} declares no replica of process {process_name}")
-    if selection is None:
-        version = process if partition is None else replace(process, partition=partition or None)
-        modules = find_process_modules(spec, [version])
-        slots = {slot.slot for slot in spec.slots if modules is None or slot.module in modules}
-    elif not (slots := spec.slots_by_id.keys() & parse_slots_argument(selection)) and not unread_removed_slots:
+    return process
+
+
+def _select_slots(spec: ClusterSpec, process_name: str, partition: str, selection: str | None) -> set[SlotId]:
+    """`partition` is that of the running version, as in `ReplicaClaims`. In a rollout, the declared one may differ."""
+    if selection is not None:
+        return spec.slots_by_id.keys() & parse_slots_argument(selection)
+    modules = find_process_modules(spec, [replace(_get_declaration(spec, process_name), partition=partition or None)])
+    return {slot.slot for slot in spec.slots if modules is None or slot.module in modules}
+
+
+def _assign_slots(
+    spec: ClusterSpec, process_name: str, slots: set[SlotId], selection: str | None, has_departed_slots: bool = False
+) -> dict[SlotId, int]:
+    replica_count = _get_declaration(spec, process_name).replicas
+    if selection is not None and not (slots or has_departed_slots):
         raise NotFoundError(f"none of slots {selection[:100]} exists; the slots are {format_slots(spec.slots_by_id)}")
-    return assign_slots(slots, process.replicas)
+    return assign_slots(slots, replica_count)
 
 
-async def _plan_handover(
-    context: ApiContext, replica: ReplicaRecord, assignment: dict[SlotId, int], reported: Checkpoint
-) -> tuple[Checkpoint, Transaction]:
-    """Return the replica's new checkpoint, and the transaction that also updates those of its process's others."""
-    name, initial_tick = replica.process.name, await _fetch_initial_tick(context)
-    prefix = CHECKPOINTS.build_key(name, "")
-    entries = (await context.store.get_range(prefix, compute_prefix_end(prefix))).entries
-    old = {parse_replica_key(CHECKPOINTS, key)[1]: CHECKPOINTS.decode(value) for key, value, _ in entries if value}
-    stored: dict[int, UnreadRanges] = {index: checkpoint.unread for index, checkpoint in old.items()}
-    replica_count = next((process.replicas for process in context.spec.processes if process.name == name), 0)
-    peers = {index: checkpoint for index, checkpoint in old.items() if replica.index != index < replica_count}
-    followed = find_slots_of_other_versions(peers, reported.version_digest)
-    assignment = {
-        slot: followed.get(slot, index) if index == replica.index else index for slot, index in assignment.items()
-    }
-    rollout, _ = await context.read_record(ROLLOUTS, name)
-    good_digest = compute_version_digest(rollout.good_version) if rollout and rollout.good_version else ""
-    good_positions = collect_good_positions(old.get(replica.index), good_digest)
-    dropped_ticks = [checkpoint.dropped_ticks for checkpoint in old.values()]
-    positions = redistribute_slots(
-        stored, assignment, replica.index, good_positions | reported.unread, initial_tick, dropped_ticks
-    )
-    suspended = {slot: ranges for slot, ranges in good_positions.items() if slot not in assignment}
-    is_on_trial = good_digest not in ("", reported.version_digest)
-    new = {
-        index: replace(checkpoint, unread=positions[index])
-        for index, checkpoint in (old | {replica.index: reported}).items()
-    }
-    all_epochs = [checkpoint.slot_epochs for checkpoint in new.values()]
-    if old:
-        first_start = next(filter(None, (checkpoint.first_start for checkpoint in old.values())), None)
-    else:
-        first_start = FirstStart(initial_tick, context.node_context.read_wall_clock())
-    new[replica.index] = replace(
-        new[replica.index],
-        held_slots=frozenset(slot for slot in positions[replica.index] if assignment[slot] != replica.index),
-        slot_epochs=merge_slot_epochs(positions[replica.index], all_epochs),
-        first_start=first_start,
-        suspended=SuspendedSlots(good_digest, suspended) if suspended and is_on_trial else None,
-        dropped_ticks=collect_dropped_ticks(reported, assignment),
-    )
-    puts: dict[str, bytes] = {}
-    # A checkpoint that does not fit keeps its slots until a later handover. Removed replicas store none, so go first.
-    for index in sorted(new, key=lambda index: (index != replica.index, -index)):
-        if new[index] != old.get(index) and sum(map(len, puts.values())) < MAX_TRANSACTION_BYTES // 2:
-            puts[CHECKPOINTS.build_key(name, index)] = CHECKPOINTS.encode(new[index])
-    # A slot is dropped because another checkpoint has it, so that one must not change meanwhile either.
-    dropped_slots = {slot for index in stored for slot in stored[index].keys() - positions[index].keys()}
-    keys = {*puts, *(CHECKPOINTS.build_key(name, assignment[slot]) for slot in dropped_slots & assignment.keys())}
-    revisions = {entry.key: entry.revision for entry in entries}
-    return new[replica.index], Transaction({key: revisions.get(key, ABSENT_REVISION) for key in keys}, puts)
+async def _read_removed_checkpoints(context: ApiContext, process_name: str) -> list[Checkpoint]:
+    start_key = CHECKPOINTS.build_key(process_name, _get_declaration(context.spec, process_name).replicas)
+    snapshot = await context.store.get_range(start_key, compute_prefix_end(CHECKPOINTS.build_key(process_name, "")))
+    return [CHECKPOINTS.decode(value) for _, value, _ in snapshot.entries if value]

@@ -1,9 +1,10 @@
 """The run registry and gaps."""
 
 import asyncio
+from collections.abc import Iterable
 from typing import Annotated
 
-from fastapi import APIRouter, Depends
+from fastapi import APIRouter, Depends, Response
 
 from runctl.api.errors import BadInputError, TooLargeError
 from runctl.api.schemas.base import NormalizedName, QueryTick
@@ -27,17 +28,19 @@ from runctl.api_server.gap_groups import group_gaps
 from runctl.api_server.run_registry import RunRegistry, read_control, read_numbered_record, read_snapshot
 from runctl.api_server.run_tags import TAG_EVENT_KIND, add_tag, describe_tag_removal, read_tags
 from runctl.api_server.run_views import (
+    build_current_run_info,
     build_exclusion_info,
     build_partition_info,
-    build_run_info,
     list_overlapping_numbers,
     list_slot_losses,
     omit_max_tick,
 )
 from runctl.api_server.search import RecordQuery
 from runctl.api_server.store_guard import StoreGuard
+from runctl.api_server.threads import consume_in_thread
+from runctl.api_server.triggers.statistics import read_statistics
 from runctl.etcd.shift_tables import REMOVED_RUN_TAGS, RUN_TAGS, RunTagRecord
-from runctl.model.control import CaptureRecord
+from runctl.model.control import CaptureRecord, RunRecord
 from runctl.model.gaps import LogGap, clip_gaps
 from runctl.model.identifiers import SlotId
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick
@@ -59,7 +62,7 @@ async def list_partitions(context: Context, _: Viewer) -> list[PartitionInfo]:
     return [build_partition_info(control, partition) for partition in context.spec.partitions]
 
 
-@router.get("/runs")
+@router.get("/runs", response_model=list[RunInfo])
 async def list_runs(
     context: Context,
     _: Viewer,
@@ -69,7 +72,7 @@ async def list_runs(
     run_type: NormalizedName | None = None,
     start_tick: QueryTick = MIN_TICK,
     end_tick: QueryTick = MAX_TICK,
-) -> list[RunInfo]:
+) -> Response:
     """List all matching runs, or the latest `limit`, oldest first. The read is linearizable.
 
     A run matches `start_tick` and `end_tick` if it overlaps that range.
@@ -94,9 +97,12 @@ async def list_runs(
     if len(runs) > MAX_ROW_LIMIT:
         raise TooLargeError(f"{len(runs)} runs exceed the limit of {MAX_ROW_LIMIT}; page with `limit` and `before`")
     snapshot = await read_snapshot(context, runs)
-    return await asyncio.to_thread(
-        lambda: [add_tag(build_run_info(context.spec, run, snapshot.iterate_missing(run)), tags) for run in runs]
-    )
+
+    def encode_runs(runs: Iterable[RunRecord]) -> str:
+        rows = (build_current_run_info(context.spec, run, snapshot) for run in runs)
+        return f"[{','.join(add_tag(row, tags).model_dump_json() for row in rows)}]"
+
+    return Response(await consume_in_thread(encode_runs, runs), media_type="application/json")
 
 
 @router.post("/runs/tag")
@@ -105,7 +111,7 @@ async def tag_run(context: Context, principal: Operator, request: TagRunRequest)
 
     async def decide_tag() -> Decision[RunInfo]:
         run = await read_numbered_record(context, RUNS, request.run_number)
-        info = build_run_info(context.spec, run, (await read_snapshot(context, [run])).iterate_missing(run))
+        info = build_current_run_info(context.spec, run, await read_snapshot(context, [run]))
         key, removal_key = RUN_TAGS.build_key(run.number), REMOVED_RUN_TAGS.build_key(run.number)
         if request.tag == "none":
             message = describe_tag_removal(run.number) + request.reason
@@ -124,14 +130,16 @@ async def tag_run(context: Context, principal: Operator, request: TagRunRequest)
 async def describe_run(context: Context, _: Viewer, number: RecordNumber) -> RunDescription:
     """Return a run with its pauses, exclusions and lost ticks per slot."""
     run = await read_numbered_record(context, RUNS, number)
-    missing = list((await read_snapshot(context, [run])).iterate_missing(run))
+    snapshot = await read_snapshot(context, [run])
+    missing = list(snapshot.iterate_missing(run))
     return RunDescription(
-        **dict(add_tag(build_run_info(context.spec, run, missing), await read_tags(context, [run]))),
+        **dict(add_tag(build_current_run_info(context.spec, run, snapshot), await read_tags(context, [run]))),
         modules=list(list_record_modules(run)),
         pauses=[(start, omit_max_tick(stop)) for start, stop in run.pauses],
         exclusions=list(map(build_exclusion_info, run.exclusions)),
         dump_numbers=list_overlapping_numbers(run, await context.get_service(RunRegistry).list_dumps()),
         losses=list_slot_losses(missing),
+        triggers=await read_statistics(context, run),
     )
 
 
@@ -174,6 +182,8 @@ async def list_gaps(
             end_tick=gap.end_tick,
             reason=gap.reason,
             is_open=gap.end_tick == snapshot.present_tick,
+            missing_ticks=gap.tick_count,
+            is_estimated=snapshot.is_estimated(LogGap(slot, stream, gap)),
         )
         for slot, stream, unclipped in rows
         if (slot_ids is None or slot in slot_ids) and (unclipped.reason.is_loss or not losses_only)
@@ -199,7 +209,7 @@ async def _list_detector_gaps(
     if start_tick is None:
         record_limit = max(1, DEFAULT_GAP_QUERY_SIZE // slot_count)
         start_tick = records[-record_limit].start_tick if len(records) > record_limit else MIN_TICK
-    records = [record for record in records if record.stop_tick > start_tick]
+    records = [record for record in records if record.capture_end_tick > start_tick]
     if len(records) * slot_count > MAX_GAP_QUERY_SIZE:
         raise TooLargeError(
             f"{len(records)} runs and dumps on {slot_count} slots exceed the limit of {MAX_GAP_QUERY_SIZE} "

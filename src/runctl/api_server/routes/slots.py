@@ -1,14 +1,15 @@
 """Servers, slots and their placement."""
 
 import asyncio
-from typing import Any
+from collections.abc import Iterable
+from typing import Annotated, Any
 from unicodedata import normalize
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Query, Response
 from msgspec.structs import asdict, replace
 
 from runctl.api.errors import UnavailableError
-from runctl.api.schemas.base import CommandRequest, ResponseModel
+from runctl.api.schemas.base import PARTIAL_HEADER, CommandRequest, ResponseModel
 from runctl.api.schemas.slots import MoveRequest, MoveResult, ServerDescription, ServerInfo, SlotDescription, SlotInfo
 from runctl.api.schemas.tokens import Principal
 from runctl.api.targets import check_slots_exist, list_slot_partitions, resolve_server
@@ -23,16 +24,17 @@ from runctl.api_server.commands import (
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.history import HistoryRange, read_history
 from runctl.api_server.locks import check_control_lock
-from runctl.api_server.slot_statuses import fetch_slot_statuses
+from runctl.api_server.slot_statuses import SlotStatusCache, describe_slot_status, encode_snapshots
 from runctl.etcd.keys import EVENTS, SLOTS
 from runctl.model.identifiers import Epoch, SlotId
-from runctl.model.ticks import MIN_TICK
 from runctl.protocol.membership import GetLeadership
-from runctl.protocol.queries import GetServers, MoveSlots, RebalanceSlots, SlotOrigin, SlotStatus
+from runctl.protocol.queries import GetServers, MoveSlots, RebalanceSlots, SlotOrigin
 
 router = APIRouter()
 
 _DESCRIBED_EVENTS = HistoryRange(limit=100)
+
+WaitQuery = Annotated[float | None, Query(ge=0, le=30)]
 
 
 class _MovePlan(ResponseModel):
@@ -42,21 +44,21 @@ class _MovePlan(ResponseModel):
     moves: list[dict[str, Any]] | None = None
 
 
-def _build_slot_info(status: SlotStatus) -> SlotInfo:
-    fields = {"state": status.state or "unknown", "saved_tick": max(status.saved_ticks.values(), default=MIN_TICK)}
-    return SlotInfo.model_validate(asdict(status) | fields)
-
-
 @router.get("/servers")
 async def list_servers(context: Context, _: Viewer) -> list[ServerInfo]:
     """List the servers as the active controller sees them."""
     return list(map(ServerInfo.model_validate, (await context.controller.call(GetServers())).servers))
 
 
-@router.get("/slots")
-async def list_slots(context: Context, _: Viewer) -> list[SlotInfo]:
-    """List the slots with their owners, progress and rates."""
-    return list(map(_build_slot_info, await fetch_slot_statuses(context)))
+@router.get("/slots", response_model=list[SlotInfo])
+async def list_slots(context: Context, _: Viewer, wait_s: WaitQuery = None) -> Response:
+    """List the slots with their owners, progress and rates.
+
+    If a cell's controller does not answer within `wait_s`, or by default 0.6 s, its slots have an `age_s` above 0.
+    """
+    snapshots = await context.get_service(SlotStatusCache).read_snapshots(wait_s)
+    headers = {PARTIAL_HEADER: "1"} if all(snapshot.is_partial for snapshot in snapshots) else None
+    return Response(encode_snapshots(snapshots), headers=headers, media_type="application/json")
 
 
 @router.get("/servers/{name}")
@@ -65,7 +67,7 @@ async def describe_server(context: Context, _: Viewer, name: str) -> ServerDescr
     server = resolve_server(context.spec, name)
     server_list, slots, events = await asyncio.gather(
         context.controller.call(GetServers()),
-        fetch_slot_statuses(context),
+        context.get_service(SlotStatusCache).list_statuses(),
         read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: server.name in event.servers),
     )
     status = next((status for status in server_list.servers if status.name == server.name), None)
@@ -80,19 +82,23 @@ async def describe_server(context: Context, _: Viewer, name: str) -> ServerDescr
 
 
 @router.get("/slots/{slot}")
-async def describe_slot(context: Context, _: Viewer, slot: SlotId) -> SlotDescription:
+async def describe_slot(
+    context: Context, _: Viewer, response: Response, slot: SlotId, wait_s: WaitQuery = None
+) -> SlotDescription:
     """Return a slot with the latest decisions about it and their reasons."""
     spec = context.spec
     check_slots_exist(spec, [slot])
-    slots, events = await asyncio.gather(
-        fetch_slot_statuses(context, slot),
+    (snapshot,), events = await asyncio.gather(
+        context.get_service(SlotStatusCache).read_snapshots(wait_s, spec.cells_by_slot[slot]),
         read_history(context.store, EVENTS, _DESCRIBED_EVENTS, lambda event: slot in event.slots),
     )
-    status = next((status for status in slots if status.slot == slot), None)
+    status = next((status for status in snapshot.statuses if status.slot == slot), None)
     if status is None:
         raise UnavailableError(f"the controller has not observed slot {slot} yet")
+    if snapshot.is_partial:
+        response.headers[PARTIAL_HEADER] = "1"
     details = {"frontend": str(spec.slots_by_id[slot].frontend), "events": events}
-    return SlotDescription.model_validate(dict(_build_slot_info(status)) | details)
+    return SlotDescription.model_validate(describe_slot_status(status, snapshot.age_s) | details)
 
 
 @router.post("/slots/move")
@@ -109,6 +115,7 @@ async def move_slots(context: Context, principal: Operator, request: MoveRequest
         if target is not None:
             resolve_server(context.spec, target)
         compares = await check_control_lock(context, principal, list_slot_partitions(context.spec, request.slots))
+        await _check_cell_controllers(context, request.slots)
         plan = await _read_origins(context, request.slots)
         # Every cell must accept its part before any cell moves a slot.
         await context.controller.call(replace(build_message(plan), is_dry_run=True), SLOW_COMMAND_TIMEOUT_S)
@@ -126,12 +133,22 @@ async def rebalance_slots(context: Context, principal: Operator, request: Comman
     async def decide_moves() -> Decision[_MovePlan]:
         partitions = list_slot_partitions(context.spec, context.spec.slots_by_id)
         compares = await check_control_lock(context, principal, partitions)
-        await context.controller.cells.call_all_cells(GetLeadership(), SLOW_COMMAND_TIMEOUT_S)
+        await _check_cell_controllers(context, context.spec.slots_by_id)
         return Decision(_MovePlan(), compares=compares, is_delegated=True)
 
     plan = await commit_command(context, principal, "rebalance", request, _MovePlan, decide_moves)
     message = RebalanceSlots(principal.name, build_command_key(request))
     return await _complete_moves(context, principal, request, plan, message)
+
+
+async def _check_cell_controllers(context: ApiContext, slots: Iterable[SlotId]) -> None:
+    """A command that waited for a controller's return would act on a state that its operator has not seen."""
+    client = context.controller.cells
+    cells = set(map(client.find_cell, slots))
+    if silent_cells := cells - (await client.call_available_cells(cells, GetLeadership())).keys():
+        raise UnavailableError(
+            f"no active controller of cell {min(silent_cells)} answers, so no slot was moved; see `runctl status`"
+        )
 
 
 async def _complete_moves(

@@ -1,6 +1,6 @@
 """The cluster's status."""
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Request, Response
 from msgspec.structs import asdict
 
 from runctl.api.schemas.base import PARTIAL_HEADER
@@ -9,6 +9,7 @@ from runctl.api_server.auth import Viewer
 from runctl.api_server.context import Context
 from runctl.api_server.control_commands import fetch_present_tick
 from runctl.api_server.history import HistoryQuery, read_history
+from runctl.api_server.middleware import READ_COUNT_KEY
 from runctl.api_server.status_cache import StatusCache
 from runctl.etcd.shift_tables import SAMPLES
 from runctl.model.ticks import MIN_TICK, to_seconds
@@ -18,9 +19,9 @@ SERVICES = [StatusCache]
 
 
 @router.get("/status", response_model=ClusterStatus)
-async def get_status(context: Context, _: Viewer) -> Response:
+async def get_status(context: Context, _: Viewer, request: Request) -> Response:
     """Return health and run state. Without an etcd quorum or a controller it still answers, and says so."""
-    snapshot = await context.get_service(StatusCache).get_snapshot()
+    snapshot = await context.get_service(StatusCache).get_snapshot(request.scope[READ_COUNT_KEY])
     headers = {PARTIAL_HEADER: "1"} if snapshot.outage else None
     return Response(snapshot.encoded, headers=headers, media_type="application/json")
 

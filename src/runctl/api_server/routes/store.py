@@ -8,6 +8,7 @@ from fastapi import APIRouter, Response
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, TooLargeError
 from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, RestoreRequest, RestoreResult, StoreMember
 from runctl.api_server.auth import ConfirmedExpert, Expert, Viewer
+from runctl.api_server.checkpoint_handover import plan_restore_alarms
 from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.generation_conflicts import plan_renumbering
@@ -18,11 +19,11 @@ from runctl.etcd.addresses import get_supervisor_address, list_member_servers
 from runctl.etcd.backup import Backup, encode_backup
 from runctl.etcd.cold_start import list_unelectable_holders
 from runctl.etcd.format import FORMAT_VERSION
-from runctl.etcd.keys import ROOT_PREFIX
+from runctl.etcd.keys import ROOT_PREFIX, SPEC
 from runctl.etcd.members import REPORT_TIMEOUT_S, fetch_member_reports
 from runctl.etcd.migration import migrate_backup
 from runctl.etcd.shift_tables import CONFIGS
-from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, StoreUnavailableError, compute_prefix_end
+from runctl.etcd.store import LIST_TIMEOUT_S, Outcome, StoreUnavailableError, Transaction, compute_prefix_end
 from runctl.model.formats import UnsupportedFormatError, check_format_version
 from runctl.model.formatting import format_count
 from runctl.model.health import format_names
@@ -56,10 +57,11 @@ async def recover_store(context: Context, principal: Expert, request: RecoverSto
         message = f"recovered etcd without the configuration of {format_names(request.absent_servers)}"
         await context.record_event(principal.name, "store_started", message)
         return await list_store_members(context, principal)
+    awaited_servers = {name for report in reports for name in report.awaited_servers}
     for name in request.absent_servers:
-        if name not in servers:
-            raise NotFoundError.from_name("etcd server", name, servers)
-    absent_servers = sorted(servers.keys() - {report.server for report in reports})
+        if name not in context.spec.servers_by_name.keys() | awaited_servers:
+            raise NotFoundError.from_name("server", name, context.spec.servers_by_name)
+    absent_servers = sorted(servers.keys() - {report.server for report in reports} | awaited_servers)
     if len(reports) < compute_quorum(len(servers)):
         raise CommandRefusedError(
             f"only {len(reports)} of {len(servers)} etcd servers answer; start a majority, even with empty disks"
@@ -71,7 +73,7 @@ async def recover_store(context: Context, principal: Expert, request: RecoverSto
     ):
         raise CommandRefusedError("no etcd member is waiting for an absent one; see `runctl store status`")
     if set(request.absent_servers) != set(absent_servers):
-        raise CommandRefusedError(f"name exactly the absent etcd servers: {format_names(absent_servers) or 'none'}")
+        raise CommandRefusedError(f"name exactly the absent servers: {' '.join(absent_servers) or 'none'}")
     for report in reports:
         address = get_supervisor_address(servers[report.server])
         await context.peers.call(address, SkipAbsentMembers(absent_servers), REPORT_TIMEOUT_S)
@@ -121,9 +123,14 @@ async def restore_keys(context: Context, principal: ConfirmedExpert, request: Re
                 continue
             message = "raised this installation's configuration generations above those of a backup"
             await context.record_event(principal.name, "generations_renumbered", message)
-        transaction, result = await plan_restore(context.store, records, request.tick, context.spec)
+        transaction, result = await plan_restore(
+            context.store, records, request.tick, context.spec, context.read_cluster_time()
+        )
         if request.dry_run or not transaction.puts:
             return result
+        if SPEC.prefix in records:
+            alarms = await plan_restore_alarms(context, records[SPEC.prefix][1], request.tick)
+            transaction = Transaction({**transaction.compares, **alarms.compares}, {**transaction.puts, **alarms.puts})
         if (await guard.commit_verified(transaction)).outcome is Outcome.APPLIED:
             message = f"restored {format_count(result.restored_key_count, 'key')} from a backup"
             if moves := [f"{item.kind} {item.backup_number} as {item.number}" for item in result.renumbered]:

@@ -6,11 +6,20 @@ from fastapi import APIRouter
 from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError, NotFoundError
-from runctl.api.schemas.tokens import CreatedToken, CreateTokenRequest, Principal, RevokeTokenRequest, Role, TokenInfo
+from runctl.api.schemas.tokens import (
+    CreatedToken,
+    CreateTokenRequest,
+    Identity,
+    Principal,
+    RevokeTokenRequest,
+    Role,
+    TokenInfo,
+)
 from runctl.api_server.auth import AnyRole, ConfirmedExpert, Expert
 from runctl.api_server.commands import Decision, commit_command
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.token_registry import TokenPrincipal, TokenRegistry
+from runctl.etcd.command_history import get_mirrored_position
 from runctl.etcd.shift_tables import TOKENS, TokenRecord
 from runctl.node.credentials import compute_token_digest
 
@@ -28,9 +37,10 @@ async def _read_tokens(context: ApiContext) -> tuple[dict[str, TokenRecord], dic
 
 
 @router.get("/identity")
-async def get_identity(principal: AnyRole) -> Principal:
-    """Return the caller's name and role."""
-    return principal
+async def get_identity(context: Context, principal: AnyRole) -> Identity:
+    """Return the caller's name and role, and the history position for a new request ID."""
+    position = get_mirrored_position(context.mirror)
+    return Identity(name=principal.name, role=principal.role, history_position=str(position))
 
 
 @router.get("/tokens")

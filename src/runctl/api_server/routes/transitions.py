@@ -41,6 +41,7 @@ from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.control_commands import (
     WINDOW_CONFIRMATION_TIMEOUT_S,
     StoredResult,
+    WarnedResponse,
     commit_control_command,
     confirm_opened_windows,
     get_mirrored_control,
@@ -74,7 +75,7 @@ class _PartitionOutcome(ResponseModel):
     sequence: int
 
 
-class _RunOutcome(ResponseModel):
+class _RunOutcome(WarnedResponse):
     run: RunInfo
     sequence: int
     # The settings of the run that starts once `run` has stopped and the partition is configured for them.
@@ -329,7 +330,8 @@ async def _wait_for_pending_start(
         confirm = partial(confirm_opened_windows, context.get_service(WindowDelivery), opened)
         await confirm_command(context, request, f"run-{number}", confirm)
         start = _RunOutcome(run=build_run_info(context.spec, run), sequence=partition.sequence)
-        return RunResult(**dict(start.run), is_finished=wait and await _wait_for_run(context, start))
+        is_finished = wait and await _wait_for_run(context, start)
+        return RunResult(**dict(start.run), is_finished=is_finished, warnings=stop.warnings)
     if not partition.is_start_pending and partition.last_run_number <= stop.run.number:
         raise CommandFailedError(f"it only ends run {stop.run.number}: another command withdrew the following run")
     cause = partition.configure_failure or "see `runctl get partitions`"
@@ -471,12 +473,15 @@ async def _change_current_run(
         info = build_run_info(context.spec, run) if is_finished and was_incomplete else outcome.run
         # The cells are now busy committing the run's logs. They need not be asked again what is pending.
         run = replace(run, is_settled=run.is_settled or run.is_saved)
-        counts = count_missing_ticks((await read_snapshot(context, [run])).iterate_missing(run))
-        return RunResult.model_validate({**dict(info), **asdict(counts), "is_finished": is_finished})
+        snapshot = await read_snapshot(context, [run])
+        counts = count_missing_ticks(snapshot.iterate_missing(run))
+        fields = {"is_loss_known": counts.is_loss_known(info.state is RunState.STOPPED), "is_finished": is_finished}
+        fields["is_loss_estimated"] = snapshot.has_estimated_loss(run)
+        return RunResult.model_validate({**dict(info), **asdict(counts), **fields, "warnings": outcome.warnings})
 
     async def add_warnings() -> RunResult:
         result, warnings = await asyncio.gather(wait_for_result(), _list_stop_warnings(context, outcome.run.partition))
-        return result.model_copy(update={"warnings": warnings})
+        return result.model_copy(update={"warnings": result.warnings + warnings})
 
     complete = add_warnings if has_warnings else wait_for_result
     return await complete_command(context, request, RunResult, complete, attrgetter("is_finished"))

@@ -1,6 +1,7 @@
 """The report of uptime and supernova live time."""
 
 import asyncio
+from functools import partial
 
 from fastapi import APIRouter
 
@@ -11,6 +12,7 @@ from runctl.api_server.auth import Viewer
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.live_time import find_pending_tick, read_first_tick, read_segments
 from runctl.api_server.run_registry import RunRegistry, read_snapshot
+from runctl.api_server.threads import consume_in_thread
 from runctl.etcd.shift_tables import CONFIGS, SlotCountChange
 from runctl.etcd.store import LIST_TIMEOUT_S
 from runctl.model.formatting import format_tick
@@ -46,8 +48,16 @@ async def report_uptime(
     if start_tick > end_tick:
         raise BadInputError(f"start_tick={start_tick} is after end_tick={end_tick}")
     changes = await _read_slot_count_changes(context)
-    detector, modules = await asyncio.to_thread(
-        compute_uptime, runs, snapshot, context.spec, start_tick, end_tick, changes
+    detector, modules = await consume_in_thread(
+        partial(
+            compute_uptime,
+            snapshot=snapshot,
+            spec=context.spec,
+            start_tick=start_tick,
+            end_tick=end_tick,
+            changes=changes,
+        ),
+        runs,
     )
     segments = await read_segments(context, start_tick, end_tick)
     pending_tick = max(start_tick, min(end_tick, find_pending_tick(context, segments, snapshot.present_tick)))

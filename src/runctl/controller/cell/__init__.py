@@ -1,1 +1,1 @@
-"""The controller of one cell: leases, fences, logs, repair and the planning of archive files."""
+"""The controller of one cell."""

@@ -6,14 +6,10 @@ from collections import deque
 from collections.abc import Callable
 from functools import cached_property
 
-from runctl.controller.cell.foreign_members import ForeignMembers
 from runctl.controller.cell.term import CellTerm
-from runctl.controller.cell.witness import CellWitness
 from runctl.controller.election import CAMPAIGN_DELAY_S, WARM_UP_S, PeerHeartbeat, has_healthy_successor
 from runctl.controller.process import Controller
-from runctl.controller.rollback_detector import ObservedState
 from runctl.controller.term import ActiveTerm
-from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import find_key_slot, list_slot_key_ranges
 from runctl.etcd.mirror import KeySelection
 from runctl.etcd.store import Store
@@ -23,7 +19,19 @@ from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
 from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary
-from runctl.protocol.membership import NOT_ACTIVE, HighWaterMarks, LeaveCell, NodeExit, Register, StorageReport
+from runctl.protocol.membership import (
+    NOT_ACTIVE,
+    HighWaterMarks,
+    LeaveCell,
+    NodeExit,
+    NodeStop,
+    Register,
+    StorageReport,
+)
+from runctl.reconciliation.term_store import TermStore
+from runctl.recovery.cell.detector import CellRollbackDetector
+from runctl.recovery.rollback_detector import ObservedState
+from runctl.slot_control.foreign_members import ForeignMembers
 from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError
 
@@ -36,14 +44,15 @@ MAX_POLL_INTERVAL_S = 1.5 * STANDBY_HOLD_S
 UNPOLLED_TERM_TIMEOUT_S = 2 * MAX_POLL_INTERVAL_S
 
 
-class CellController(Controller[CellWitness]):
+class CellController(Controller[CellRollbackDetector]):
     def __init__(self, node: NodeContext, store: Store, state: ObservedState, cell: CellId) -> None:
         self._cell = cell
         self._cells_by_slot: dict[SlotId, CellId] | None = None
         # When an active run controller first and last asked for a summary, on the clock of the membership.
         self._first_poll_time, self._last_poll_time = math.inf, -math.inf
-        super().__init__(node, store, lambda mirror: CellWitness(mirror, state))
+        super().__init__(node, store, lambda mirror: CellRollbackDetector(mirror, state))
         self.add(StorageReport, self._membership.record_storage_report)
+        self.add(NodeStop, self._membership.record_stop)
         router = Router()
         router.add(NodeExit, self._membership.record_exit)
         router.add(GetCellSummary, self._get_summary)

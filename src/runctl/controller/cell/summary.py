@@ -7,20 +7,12 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from runctl.controller.cell.dump_readiness import DumpReadiness
-from runctl.controller.cell.headroom import HeadroomRecorder
-from runctl.controller.cell.lag import LagEstimator
-from runctl.controller.cell.losses import LossReporter
-from runctl.controller.cell.slots.log_facts import is_rebuilding
-from runctl.controller.cell.slots.progress import ProgressTable
-from runctl.controller.cell.slots.settlement import SettlementMonitor
-from runctl.controller.cell.slots.table import SlotTable
-from runctl.controller.schedule_lag import ScheduleLagMonitor
-from runctl.controller.servers.membership import Member, Membership
 from runctl.controller.term import TermRouter
-from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.frontend.clock import DetectorClock, get_monotonic_time
+from runctl.health.cell.dump_readiness import DumpReadiness
+from runctl.health.cell.headroom import HeadroomRecorder
+from runctl.health.cell.losses import LossReporter
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition
 from runctl.model.identifiers import Address
@@ -29,8 +21,15 @@ from runctl.model.outcomes import OutcomeTracker
 from runctl.model.spec import CELL_KINDS
 from runctl.protocol.cells import CellSummary, DaemonState, GetCellSummary
 from runctl.protocol.leases import CaptureState
+from runctl.reconciliation.schedule_lag import ScheduleLagMonitor
+from runctl.reconciliation.servers.membership import Member, Membership
+from runctl.reconciliation.term_store import TermStore
 from runctl.runs.live_time import SUMMARY_INTERVAL_S, mark_unknown
 from runctl.runs.tables import CONTROL, REBUILD
+from runctl.slot_control.logs.settlement import SettlementMonitor
+from runctl.slot_control.state.lag import LagEstimator
+from runctl.slot_control.state.progress import ProgressTable
+from runctl.slot_control.state.table import SlotTable
 
 # A slot is `degraded` until it has reported in this term, which an ordinary change of controller need not show.
 FIRST_SUMMARY_TIMEOUT_S = 0.6
@@ -60,6 +59,7 @@ class SummaryBuilder:
         self._readiness_time = -math.inf
         # Replaced when the reconcilers start.
         self.list_readmissible_nodes: Callable[[], list[str]] = list
+        self.count_tolerated_racks: Callable[[], int | None] = lambda: None
         # Set when something has happened that a command may be waiting for.
         self._urgent = asyncio.Event()
         self._settlement.listeners.append(self._urgent.set)
@@ -106,7 +106,7 @@ class SummaryBuilder:
             is_silence_conclusive=membership.is_silence_conclusive(),
             has_all_reports=self._progress.reports.keys() >= spec.slots_by_id.keys(),
             is_rebuilding=mirror.get_view(REBUILD).get() is not None
-            and any(map(is_rebuilding, self._table.records.values())),
+            and any(record.is_rebuilding for record in self._table.records.values()),
             settlements=self._settlement.list_settlements() if self._router.is_complete else [],
             losses=self._losses.list_summaries(),
             drain_blockers={
@@ -118,6 +118,7 @@ class SummaryBuilder:
             bytes_per_s=sum(map(self._progress.get_rate, self._lag.list_reporting_slots(spec.slots_by_id))),
             max_unsaved_age_s=lag.unsaved_age_s,
             min_ring_headroom_s=lag.ring_headroom_s,
+            tolerated_rack_loss_count=self.count_tolerated_racks() if membership.is_silence_conclusive() else None,
             lowest_headroom_s=self._headroom.take_lowest_headroom(),
             readiness=self._build_readiness(),
         )

@@ -3,49 +3,26 @@
 import asyncio
 from collections.abc import Callable
 
-from runctl.controller.cell.archive_planner import ArchivePlanner
-from runctl.controller.cell.capacity_monitor import CapacityMonitor
-from runctl.controller.cell.clock_health import ClockHealth
-from runctl.controller.cell.dump_readiness import DumpReadiness
-from runctl.controller.cell.follower_backlogs import FollowerBacklogs
-from runctl.controller.cell.foreign_members import ForeignMembers
-from runctl.controller.cell.hazards import CellDrainHazards
-from runctl.controller.cell.headroom import HeadroomRecorder
-from runctl.controller.cell.health import list_capacity_shortages
-from runctl.controller.cell.lag import LagEstimator
-from runctl.controller.cell.loans import LoanReconciler
-from runctl.controller.cell.loss_replication import LossReplicator
-from runctl.controller.cell.observations import SlotObserver
-from runctl.controller.cell.queries import SlotQueries
-from runctl.controller.cell.recovery import CellRecovery
-from runctl.controller.cell.redundancy import RedundancyChecker
-from runctl.controller.cell.slot_health import SlotHealth
-from runctl.controller.cell.slots.assignments import AssignmentPublisher
-from runctl.controller.cell.slots.leases import LeaseReconciler
-from runctl.controller.cell.slots.logs import LogReconciler
-from runctl.controller.cell.slots.moves import MoveService
-from runctl.controller.cell.slots.progress import ProgressTable
-from runctl.controller.cell.slots.requests import RequestIndex
-from runctl.controller.cell.slots.settlement import SettlementMonitor
-from runctl.controller.cell.slots.shared_rows import SharedRowMonitor
-from runctl.controller.cell.slots.table import SlotTable
-from runctl.controller.cell.slots.writers import WriterMonitor
-from runctl.controller.cell.storage.repair import RepairReconciler
-from runctl.controller.cell.storage.settings import build_storage_settings, send_data_link_peers
+from runctl.archive_control.cell.planner import ArchivePlanner
 from runctl.controller.cell.summary import SummaryBuilder
-from runctl.controller.cell.witness import CellWitness
-from runctl.controller.disk_health import list_disk_conditions
-from runctl.controller.health import list_cluster_clock_conditions
-from runctl.controller.schedule_lag import ScheduleLagMonitor
-from runctl.controller.servers.membership import Membership
 from runctl.controller.term import ActiveTerm, Reconciler
-from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import DIRECTIVES, SPEC
 from runctl.frontend.clock import DetectorClock
+from runctl.health.cell.clocks import ClockHealth
+from runctl.health.cell.dump_readiness import DumpReadiness
+from runctl.health.cell.headroom import HeadroomRecorder
+from runctl.health.cell.observations import SlotObserver
+from runctl.health.cell.rack_loss import list_capacity_shortages
+from runctl.health.cell.slots import SlotHealth
+from runctl.health.controllers import list_cluster_clock_conditions
+from runctl.health.disks import list_disk_conditions
+from runctl.maintenance.cell.failed_readouts import FailedReadouts
+from runctl.maintenance.cell.hazards import CellDrainHazards
+from runctl.maintenance.cell.redundancy import RedundancyChecker
 from runctl.model.outcomes import OutcomeTracker
 from runctl.model.schedule import Schedule
 from runctl.node.context import NodeContext
-from runctl.protocol.capacity import GetMargins, MarginList
+from runctl.protocol.capacity import GetFailedReadouts, GetMargins, MarginList
 from runctl.protocol.cells import (
     GetDrainCapacity,
     GetMissingRedundancy,
@@ -55,6 +32,32 @@ from runctl.protocol.cells import (
 from runctl.protocol.leases import ReportProgress
 from runctl.protocol.maintenance import CheckDeclareLost
 from runctl.protocol.storage import GetStorageSettings
+from runctl.reconciliation.schedule_lag import ScheduleLagMonitor
+from runctl.reconciliation.servers.membership import Membership
+from runctl.reconciliation.term_store import TermStore
+from runctl.recovery.cell.detector import CellRollbackDetector
+from runctl.recovery.cell.loss_replication import LossReplicator
+from runctl.recovery.cell.restoration import CellRecovery
+from runctl.slot_control.capacity_monitor import CapacityMonitor
+from runctl.slot_control.follower_backlogs import FollowerBacklogs
+from runctl.slot_control.foreign_members import ForeignMembers
+from runctl.slot_control.loans import LoanReconciler
+from runctl.slot_control.logs.gap_counter import GapCounter
+from runctl.slot_control.logs.reconciler import LogReconciler
+from runctl.slot_control.logs.settlement import SettlementMonitor
+from runctl.slot_control.placement.assignments import AssignmentPublisher
+from runctl.slot_control.placement.leases import LeaseReconciler
+from runctl.slot_control.placement.moves import MoveService
+from runctl.slot_control.placement.shared_rows import SharedRowMonitor
+from runctl.slot_control.placement.tolerance import RackTolerance
+from runctl.slot_control.placement.writers import WriterMonitor
+from runctl.slot_control.queries import SlotQueries
+from runctl.slot_control.state.lag import LagEstimator
+from runctl.slot_control.state.progress import ProgressTable
+from runctl.slot_control.state.requests import RequestIndex
+from runctl.slot_control.state.table import SlotTable
+from runctl.slot_control.storage.repair import RepairReconciler
+from runctl.slot_control.storage.settings import build_storage_settings, send_data_link_peers
 
 
 class CellTerm(ActiveTerm):
@@ -65,7 +68,7 @@ class CellTerm(ActiveTerm):
         membership: Membership,
         clock: DetectorClock,
         record_message: Callable[[], None],
-        witness: CellWitness,
+        detector: CellRollbackDetector,
         foreign_members: ForeignMembers,
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
@@ -80,8 +83,8 @@ class CellTerm(ActiveTerm):
         self._schedule_lag = ScheduleLagMonitor(store)
         progress.listeners.append(lambda report: self._schedule_lag.observe_version(report.schedule_version))
         observer = SlotObserver(membership, slots, progress, requests, clock, outcomes, lag)
-        self._loss_replicator = replicator = LossReplicator(membership, witness, node.network)
-        self._recovery = CellRecovery(membership.cell, store, membership, slots, self.router, witness, replicator)
+        self._loss_replicator = replicator = LossReplicator(membership, detector, node.network)
+        self._recovery = CellRecovery(membership.cell, store, membership, slots, self.router, detector, replicator)
         self._settlement = SettlementMonitor(store, membership, slots, progress, requests, clock)
         self._headroom = HeadroomRecorder(store, membership, slots, progress, lag)
         self.summaries = SummaryBuilder(
@@ -117,7 +120,9 @@ class CellTerm(ActiveTerm):
         self.publisher.follow_schedule()
         self._condition_sources += [self._settlement.list_conditions, self._schedule_lag.list_conditions]
         self._add_maintenance_handlers()
-        archive = ArchivePlanner(self.store, self.membership, self.slots, self._progress, self._clock, self.work)
+        archive = ArchivePlanner(
+            self.store, self.membership, self.slots, self._progress, self._clock, self.work, self._settlement.sweeper
+        )
         archive.add_handlers(self.router)
         return [
             self._settlement,
@@ -172,22 +177,27 @@ class CellTerm(ActiveTerm):
             clock.get_present_tick,
             archive.list_recovered_ranges,
         )
+        self.summaries.count_tolerated_racks = RackTolerance(membership, table, progress, leases).count_tolerated_racks
         MoveService(self.router, table, membership, leases, self.store)
         self.publisher.senders.append(assignments.mark_member)
         specs.listeners.append(leases.queue_refresh)
         self.store.mirror.get_view(DIRECTIVES).listeners.append(leases.queue_refresh)
         self._condition_sources += [
-            lambda: list_capacity_shortages(membership, table, leases.unreserved_slots),
+            lambda: list_capacity_shortages(membership, table, progress, leases),
             leases.list_conditions,
             logs.list_conditions,
         ]
         loans = LoanReconciler(self._cell, self.store, membership, leases, progress, self._foreign_members)
-        hazards = CellDrainHazards(self.store, membership, table, progress, loans)
+        failed_readouts = FailedReadouts(
+            membership, table, progress, leases.list_blocked_servers, lambda address: address not in clock.unreachable
+        )
+        hazards = CellDrainHazards(self.store, membership, table, progress, loans, failed_readouts)
+        self.router.add(GetFailedReadouts, hazards.list_failed_readouts)
         self._drain_blocker_sources.append(hazards.list_drain_blockers)
         self.router.add(GetDrainCapacity, hazards.assess_capacity)
         shared_rows = SharedRowMonitor(table, progress, membership, lambda: self.store.directives)
         self._condition_sources.append(shared_rows.list_conditions)
-        return [leases, logs, loans, shared_rows]
+        return [leases, logs, GapCounter(table, progress, requests, membership), loans, shared_rows]
 
     def _create_repair_reconciler(self, archive: ArchivePlanner) -> Reconciler:
         store, membership, slots = self.store, self.membership, self.slots
@@ -201,7 +211,7 @@ class CellTerm(ActiveTerm):
         self.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
         self.router.add(
             GetStorageSettings,
-            lambda _, request: build_storage_settings(membership, store, slots, request),
+            lambda _, request: build_storage_settings(membership, store, slots, self._clock, request),
         )
         return repair
 

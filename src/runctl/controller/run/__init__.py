@@ -1,1 +1,1 @@
-"""The run controller: runs, alerts, declared processes, alarms, the archive's catalogue and maintenance."""
+"""The controller of all that concerns the whole cluster."""

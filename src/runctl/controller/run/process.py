@@ -5,14 +5,8 @@ from collections.abc import Callable
 
 from runctl.controller.election import CAMPAIGN_DELAY_S, PeerHeartbeat
 from runctl.controller.process import Controller
-from runctl.controller.rollback_detector import ObservedState
-from runctl.controller.run.agent_specs import AgentSpecs
-from runctl.controller.run.command_cache import CommandCache
-from runctl.controller.run.processes.recovery import CheckpointCache
 from runctl.controller.run.term import RunTerm
-from runctl.controller.run.witness import RunWitness
 from runctl.controller.term import ActiveTerm
-from runctl.controller.term_store import TermStore
 from runctl.etcd.keys import RUN_CONTROLLER_KEYS, SPEC
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.replica_tables import CHECKPOINTS
@@ -20,14 +14,20 @@ from runctl.etcd.store import Store
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import ClusterSpec
 from runctl.node.context import NodeContext
-from runctl.protocol.membership import HighWaterMarks, NodeExit, Register
+from runctl.protocol.membership import GetMarks, HighWaterMarks, NodeExit, Register
 from runctl.protocol.processes import GetCachedSpec
-from runctl.transport.connection import Connection
+from runctl.reconciliation.term_store import TermStore
+from runctl.recovery.rollback_detector import ObservedState
+from runctl.recovery.run.agent_specs import AgentSpecs
+from runctl.recovery.run.command_cache import CommandCache
+from runctl.recovery.run.detector import RunRollbackDetector
+from runctl.recovery.run.processes import CheckpointCache
+from runctl.transport.connection import Connection, HandlerResult
 
 
-class RunController(Controller[RunWitness]):
+class RunController(Controller[RunRollbackDetector]):
     def __init__(self, node: NodeContext, store: Store, state: ObservedState) -> None:
-        super().__init__(node, store, lambda mirror: RunWitness(mirror, state))
+        super().__init__(node, store, lambda mirror: RunRollbackDetector(mirror, state))
         # The checkpoints and the archive's losses, which no cell needs.
         self._own_mirror = Mirror(store, RUN_CONTROLLER_KEYS)
         self._checkpoints = CheckpointCache(self._own_mirror.get_view(CHECKPOINTS))
@@ -35,6 +35,11 @@ class RunController(Controller[RunWitness]):
         self._agent_specs = AgentSpecs(self._membership, self._accept_agent_spec)
         self.add(GetCachedSpec, self._agent_specs.get_cached_spec)
         self.add(NodeExit, self._record_exit)
+        self.add(GetMarks, self._exchange_marks)
+
+    def _exchange_marks(self, connection: Connection, request: GetMarks) -> HandlerResult:
+        self._add_marks(HighWaterMarks(history_position=request.history_position))
+        return self.handle_unrouted(connection, request)
 
     def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
         store = TermStore(self._mirror, term, self._node.node.name)

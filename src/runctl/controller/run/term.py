@@ -5,60 +5,61 @@ import contextlib
 from collections.abc import Callable, Iterable
 from operator import attrgetter
 
-from runctl.controller.disk_health import list_disks
-from runctl.controller.health import list_cluster_clock_conditions
-from runctl.controller.run.agent_specs import AgentSpecs
-from runctl.controller.run.alarms import AlarmReconciler
-from runctl.controller.run.alerts import AlertRecorder
-from runctl.controller.run.archive.reconciler import ArchiveReconciler
-from runctl.controller.run.cell_readiness import CellReadiness
-from runctl.controller.run.cells import CellMonitor
-from runctl.controller.run.command_cache import CommandCache
-from runctl.controller.run.declarations import DeclarationReconciler
-from runctl.controller.run.health import ServerHealth
-from runctl.controller.run.history_retention import HistoryPruner
-from runctl.controller.run.live_time import LiveTimeRecorder
-from runctl.controller.run.maintenance.drain import DrainReconciler
-from runctl.controller.run.maintenance.hazards import DrainHazards
-from runctl.controller.run.maintenance.rolling_restart import RestartReconciler
-from runctl.controller.run.outages import OutageRecorder
-from runctl.controller.run.periodic_records import PeriodicCommitter
-from runctl.controller.run.processes.absence_observer import AbsenceObserver
-from runctl.controller.run.processes.agents import AgentTable
-from runctl.controller.run.processes.failures import FailureRecorder
-from runctl.controller.run.processes.followers import FollowerMonitor
-from runctl.controller.run.processes.recovery import CheckpointCache, ProcessRecovery
-from runctl.controller.run.processes.replicas import ReplicaReconciler
-from runctl.controller.run.processes.rollout_records import RolloutRecorder
-from runctl.controller.run.processes.service import ProcessService
-from runctl.controller.run.processes.transition_reports import TransitionReports
-from runctl.controller.run.processes.transitions import TransitionReconciler
-from runctl.controller.run.processes.trigger_readiness import TriggerReadiness
-from runctl.controller.run.queries import HealthQueries, ServerQueries
-from runctl.controller.run.record_closer import RecordCloser
-from runctl.controller.run.recovery import RunStateRecovery
-from runctl.controller.run.rejected_keys import RejectedKeyMonitor
-from runctl.controller.run.run_state_sync import RunStateSync
-from runctl.controller.run.runs import RunReconciler
-from runctl.controller.run.store_health import StoreHealth
-from runctl.controller.run.store_latency import StoreLatencyMonitor
-from runctl.controller.run.trends import TrendRecorder
-from runctl.controller.run.witness import RunWitness
-from runctl.controller.schedule_lag import ScheduleLagMonitor
-from runctl.controller.servers.membership import Membership
+from runctl.archive_control.run.reconciler import ArchiveReconciler
 from runctl.controller.term import ActiveTerm, Reconciler
-from runctl.controller.term_store import TermStore
 from runctl.etcd.mirror import Mirror
 from runctl.etcd.replica_tables import CHECKPOINTS
 from runctl.frontend.clock import DetectorClock
+from runctl.health.controllers import list_cluster_clock_conditions
+from runctl.health.disks import list_disks
+from runctl.health.run.alarms import AlarmReconciler
+from runctl.health.run.cell_readiness import CellReadiness
+from runctl.health.run.live_time import LiveTimeRecorder
+from runctl.health.run.queries import HealthQueries, ServerQueries
+from runctl.health.run.rejected_keys import RejectedKeyMonitor
+from runctl.health.run.servers import ServerHealth
+from runctl.health.run.store_latency import StoreLatencyMonitor
+from runctl.health.run.store_members import StoreHealth
+from runctl.health.run.trends import TrendRecorder
+from runctl.maintenance.run.declarations import DeclarationReconciler
+from runctl.maintenance.run.drain import DrainReconciler
+from runctl.maintenance.run.hazards import DrainHazards
+from runctl.maintenance.run.rolling_restart import RestartReconciler
 from runctl.model.alarms import ISOLATION_KEY, NO_CAPACITY_KEY
 from runctl.model.health import Condition, merge_conditions
 from runctl.model.identifiers import NodeKind
 from runctl.node.context import NodeContext
+from runctl.process_control.absence_observer import AbsenceObserver
+from runctl.process_control.agents import AgentTable
+from runctl.process_control.failures import FailureRecorder
+from runctl.process_control.followers import FollowerMonitor
+from runctl.process_control.replicas import ReplicaReconciler
+from runctl.process_control.rollout_records import RolloutRecorder
+from runctl.process_control.service import ProcessService
+from runctl.process_control.transition_reports import TransitionReports
+from runctl.process_control.transitions import TransitionReconciler
+from runctl.process_control.trigger_readiness import TriggerReadiness
 from runctl.protocol.capacity import GetMargins, MarginList
 from runctl.protocol.maintenance import CheckDeclareLost, DiskStatus, DiskStatusList, GetDisks
 from runctl.protocol.membership import GetMarks, MarksReport, Register
 from runctl.protocol.store_members import SkipAbsentAgents
+from runctl.reconciliation.cells import CellMonitor
+from runctl.reconciliation.outages import OutageRecorder
+from runctl.reconciliation.periodic_records import PeriodicCommitter
+from runctl.reconciliation.schedule_lag import ScheduleLagMonitor
+from runctl.reconciliation.servers.membership import Membership
+from runctl.reconciliation.term_store import TermStore
+from runctl.recovery.run.agent_specs import AgentSpecs
+from runctl.recovery.run.command_cache import CommandCache
+from runctl.recovery.run.detector import RunRollbackDetector
+from runctl.recovery.run.processes import CheckpointCache, ProcessRecovery
+from runctl.recovery.run.recovered_losses import RecoveredLossReporter
+from runctl.recovery.run.restoration import RunStateRecovery
+from runctl.recovery.run.run_state_sync import RunStateSync
+from runctl.run_control.alerts import AlertRecorder
+from runctl.run_control.history_retention import HistoryPruner
+from runctl.run_control.record_closer import RecordCloser
+from runctl.run_control.runs import RunReconciler
 from runctl.transport.connection import Connection
 from runctl.transport.peers import PeerPool
 
@@ -74,7 +75,7 @@ class RunTerm(ActiveTerm):
         membership: Membership,
         clock: DetectorClock,
         record_message: Callable[[], None],
-        witness: RunWitness,
+        detector: RunRollbackDetector,
         own_mirror: Mirror,
         agent_specs: AgentSpecs,
         checkpoints: CheckpointCache,
@@ -82,7 +83,7 @@ class RunTerm(ActiveTerm):
     ) -> None:
         super().__init__(node, store, membership, clock, record_message)
         self._network = node.network
-        self._witness = witness
+        self._detector = detector
         # None until the recovery has finished.
         self._agents: AgentTable | None = None
         self._own_mirror = own_mirror
@@ -91,9 +92,9 @@ class RunTerm(ActiveTerm):
         self._transitions = TransitionReports()
         self._schedule_lag = ScheduleLagMonitor(store)
         self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))
-        process_recovery = ProcessRecovery(store, membership, checkpoints)
+        process_recovery = ProcessRecovery(store, membership, checkpoints, agent_specs.get_newest_spec)
         self._recovery = RunStateRecovery(
-            store, membership, witness, self._peers, agent_specs, process_recovery, commands
+            store, membership, detector, self._peers, agent_specs, process_recovery, commands
         )
         self._condition_sources += [lambda: list_cluster_clock_conditions(clock), self._recovery.list_conditions]
         self._disk_sources: list[Callable[[], Iterable[DiskStatus]]] = [
@@ -113,7 +114,7 @@ class RunTerm(ActiveTerm):
         )
         health.add_handlers(self.router)
         ServerQueries(store, membership, cells, self._list_drain_blockers).add_handlers(self.router)
-        self.router.add(GetMarks, lambda *_: MarksReport(witness.state.marks))
+        self.router.add(GetMarks, lambda *_: MarksReport(detector.state.marks))
         self.router.add(SkipAbsentAgents, self._recovery.skip_absent_agents)
         self.router.add(GetDisks, self._list_disks)
         self.router.add(GetMargins, self._list_margins)
@@ -149,6 +150,7 @@ class RunTerm(ActiveTerm):
         closer = RecordCloser(store, cells)
         alerts = AlertRecorder(store, membership, clock, self.router, self._peers)
         self.publisher.follow_schedule()
+        self.publisher.follow_history_position()
         runs = RunReconciler(
             store,
             membership,
@@ -158,7 +160,8 @@ class RunTerm(ActiveTerm):
             self._transitions,
             closer,
             self._list_conditions,
-            RunStateSync(membership, self._witness).wait_until_synced,
+            RunStateSync(membership, self._detector, self.publisher.send_deferred_messages).wait_until_synced,
+            self.router,
         )
         self._agents = agents = AgentTable(store, membership, self.router)
         self._hazards = DrainHazards(store, membership, cells, agents)
@@ -184,6 +187,7 @@ class RunTerm(ActiveTerm):
             AlarmReconciler(store, membership, cells, self.watchdog, self._list_conditions),
             TrendRecorder(store, membership, cells, clock),
             HistoryPruner(store),
+            RecoveredLossReporter(store),
         ]
 
     def _list_conditions(self) -> list[Condition]:

@@ -66,7 +66,7 @@ def audit_machine_digests(spec: ClusterSpec, credentials_directory: Path, digest
     state = asyncio.run(fetch_cluster_state(spec, credentials_directory))
     if state.control.list_records():
         raise AuditError("a run or dump is open or has pending ticks; let it finish, and make the digests again")
-    stop_ticks = [run.stop_tick for run in state.runs] + [dump.stop_tick for dump in state.dumps]
+    stop_ticks = [run.capture_end_tick for run in state.runs] + [dump.stop_tick for dump in state.dumps]
     scan_tick = min(digest.scan_tick for digest in digests) + to_ticks(spec.utc_offset_s)
     if scan_tick < max(filter(None, stop_ticks), default=MIN_TICK):
         raise AuditError("a digest is older than the end of the latest run or dump; make the digests again")

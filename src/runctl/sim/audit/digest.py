@@ -56,7 +56,10 @@ def digest_nodes(node_directories: Sequence[Path], traffic: list[StreamTraffic])
     }
     all_paths = [path for node_paths in paths.values() for path in node_paths]
     worker_count = max(1, min(MAX_WORKER_COUNT, len(os.sched_getaffinity(0)), len(all_paths)))
-    with ProcessPoolExecutor(worker_count, get_context("fork"), _start_worker, (FileComparer(traffic),)) as pool:
+    comparer = FileComparer(traffic)
+    if all_paths:
+        comparer.preload_noise()
+    with ProcessPoolExecutor(worker_count, get_context("fork"), _start_worker, (comparer,)) as pool:
         digests = dict(zip(all_paths, pool.map(_digest_file, all_paths), strict=True))
     nodes = [
         NodeDigest(directory.name, [digests[path] for path in node_paths], read_released_files(directory))

@@ -35,7 +35,8 @@ class AssembledLog:
         self.final_tick = self._record.logs.get(log[1], LogState()).final_tick
         self._is_copyset_lost = len(state.lost_nodes) >= state.spec.replica_count
         self.violations: list[Violation] = []
-        self.indexed_losses = convert_gaps(state.losses.get(log, []))
+        self.indexed_losses = convert_gaps(gap for gap in state.losses.get(log, []) if not gap.lost_ticks)
+        self.totals = [gap for gap in state.losses.get(log, []) if gap.lost_ticks]
         self._declared_lost = list_content_ranges(
             loss for loss in self.indexed_losses if loss.gap_reason is GapReason.STORAGE_LOST
         )
@@ -65,6 +66,9 @@ class AssembledLog:
 
     def list_recorded_losses(self) -> list[ContentRange]:
         return [part for part in self.content if part.gap_reason and part.gap_reason.is_loss]
+
+    def list_stored_gaps(self) -> list[ContentRange]:
+        return [part for part in self.content if part.gap_reason is GapReason.PACKET_LOSS]
 
     def list_intended_gaps(self) -> list[ContentRange]:
         return [part for part in self.content if part.gap_reason and not part.gap_reason.is_loss]
@@ -148,7 +152,8 @@ class AssembledLog:
         return saves
 
     def _check_saves(self, saves: list[ContentRange]) -> None:
-        gaps = [part for part in self.content if part.gap_reason not in (None, GapReason.STORAGE_LOST)]
+        saved_reasons = None, GapReason.PACKET_LOSS, GapReason.STORAGE_LOST
+        gaps = [part for part in self.content if part.gap_reason not in saved_reasons]
         for gap in intersect_content(gaps, list_content_ranges(saves)):
             self.add_violation(ViolationKind.HIDDEN, gap[:2], f"they were saved, but are recorded as {gap.gap_reason}")
 

@@ -2,11 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from itertools import product
 from typing import NamedTuple
 
 from runctl.frontend.client import READ_TIMEOUT_S
 from runctl.model.blocks import LogId
-from runctl.model.gaps import GapReason
+from runctl.model.gaps import GapReason, list_gap_ranges
+from runctl.model.identifiers import TRIGGER_STREAMS
 from runctl.model.ticks import (
     MAX_TICK,
     MIN_TICK,
@@ -14,13 +16,14 @@ from runctl.model.ticks import (
     TickRange,
     ceil_to_grid,
     clip_ranges,
+    count_ticks,
     floor_to_grid,
     intersect_ranges,
     merge_ranges,
     subtract_ranges,
     to_ticks,
 )
-from runctl.sim.audit.content import ContentRange, intersect_content, list_content_ranges
+from runctl.sim.audit.content import ContentRange, find_overlaps, intersect_content, list_content_ranges
 from runctl.sim.audit.log_assembly import AssembledLog
 from runctl.sim.audit.record_checks import LogRequests
 from runctl.sim.audit.report import ViolationKind
@@ -55,6 +58,8 @@ class SourceHistory(NamedTuple):
     deliveries: Sequence[Delivery] = ()
     # The ticks that were in the ring, or would have been, during an outage of the front-end.
     outage_ranges: Sequence[TickRange] = ((MIN_TICK, MAX_TICK),)
+    # For the start of each fault of any host, the ticks that a writer may then have been appending.
+    in_flight_ranges: Sequence[TickRange] = ()
 
 
 def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, SourceHistory]:
@@ -75,6 +80,7 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
             for seek in session.seeks:
                 seeks[seek.slot, seek.stream_code][seek.start_tick] = seek.readable_tick
         outage_ranges = _list_outage_ranges(ledger, produced)
+        in_flight_ranges = _list_in_flight_ranges(ledger)
         for traffic in ledger.plan.streams:
             dropped = [
                 (floor_to_grid(start_tick, traffic.grid_ticks), ceil_to_grid(end_tick, traffic.grid_ticks))
@@ -89,6 +95,21 @@ def index_ledgers(ledgers: list[Ledger], present_tick: Tick) -> dict[LogId, Sour
                 concurrent_reads[key],
                 deliveries[key],
                 outage_ranges,
+                in_flight_ranges,
+            )
+        # The trigger streams outlive a restart, and are empty while the process is down.
+        span = [(produced[0][0], produced[-1][1])] if produced else []
+        for slot, stream in product({traffic.slot for traffic in ledger.plan.streams}, TRIGGER_STREAMS):
+            key = slot, stream.code
+            histories[slot, stream] = SourceHistory(
+                span,
+                seeks[key],
+                readable_tick,
+                (),
+                concurrent_reads[key],
+                deliveries[key],
+                outage_ranges,
+                in_flight_ranges,
             )
     return histories
 
@@ -99,6 +120,12 @@ def _list_outage_ranges(ledger: Ledger, produced: list[TickRange]) -> list[TickR
     # Behind a lossy or slow link, a front-end serves some writers and is silent for most.
     periods += [(MIN_TICK, end_tick) for _, end_tick in ledger.host_fault_ranges.get(ledger.plan.address.host, ())]
     return list_exposed_ranges(periods, ledger.plan.ring_depth_ticks)
+
+
+def _list_in_flight_ranges(ledger: Ledger) -> list[TickRange]:
+    """A tick is read within one ring depth, and its append gets another, like that of a `Delivery`."""
+    fault_ticks = {start_tick for ranges in ledger.host_fault_ranges.values() for start_tick, _ in ranges}
+    return [(Tick(tick - 2 * ledger.plan.ring_depth_ticks), tick) for tick in sorted(fault_ticks)]
 
 
 def _build_delivery(ledger: Ledger, read: ConcurrentRead) -> Delivery | None:
@@ -153,18 +180,20 @@ def check_loss_records(
         discarded = clip_ranges(received, max(start_tick, readable_tick), end_tick)
         if _has_other_writer(log, end_tick, readable_tick):
             readable_tick = source.current_readable_tick
-        skipped = subtract_ranges(clip_ranges(held, max(start_tick, readable_tick), end_tick), overtaken)
+        excused = [*overtaken, *_list_interrupted_appends(log, source, end_tick)]
+        skipped = subtract_ranges(clip_ranges(held, max(start_tick, readable_tick), end_tick), excused)
         for loss in intersect_content(losses, merge_ranges([*skipped, *intersect_ranges(discarded, held)])):
             cause = f"they are recorded as {loss.gap_reason}, but the ring still held them"
             log.add_violation(ViolationKind.HIDDEN, loss[:2], cause)
 
 
 def check_frontend_losses(log: AssembledLog, source: SourceHistory) -> None:
-    """`frontend_down` must not put a loss of the cluster down to a front-end that was serving its writers."""
-    losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is GapReason.FRONTEND_DOWN]
-    for tick_range in subtract_ranges(list_content_ranges(losses), [*source.outage_ranges, *source.dropped]):
-        cause = "they are recorded as frontend_down, but the front-end produced them and was serving writers"
-        log.add_violation(ViolationKind.MISREPORTED, tick_range, cause)
+    """`frontend_down` and `packet_loss` must not attribute a loss of the cluster to a front-end that was serving."""
+    for reason in (GapReason.FRONTEND_DOWN, GapReason.PACKET_LOSS):
+        losses = [loss for loss in log.list_recorded_losses() if loss.gap_reason is reason]
+        for tick_range in subtract_ranges(list_content_ranges(losses), [*source.outage_ranges, *source.dropped]):
+            cause = f"they are recorded as {reason}, but the front-end produced them and was serving writers"
+            log.add_violation(ViolationKind.MISREPORTED, tick_range, cause)
 
 
 def _find_readable_tick(
@@ -192,14 +221,49 @@ def _has_other_writer(log: AssembledLog, end_tick: Tick, readable_tick: Tick) ->
     )
 
 
+def _list_interrupted_appends(log: AssembledLog, source: SourceHistory, end_tick: Tick) -> list[TickRange]:
+    """Return the expired ticks that were served in sequence up to `end_tick`, if a fault then ended the writer there.
+
+    Appends are pipelined over several copysets, so a later one can reach a disk while an earlier one is lost.
+    """
+    next_data = _find_next_data(log, end_tick)
+    if next_data is None or end_tick in source.readable_ticks:
+        return []
+    last_tick = max(part.end_tick for part in [*log.list_data(), *log.saves] if part.epoch == next_data.epoch)
+    if not any(start <= end_tick and last_tick <= end for start, end in source.in_flight_ranges):
+        return []
+    seek_tick = max((tick for tick in source.readable_ticks if tick < end_tick), default=end_tick)
+    return clip_ranges([(seek_tick, end_tick)], MIN_TICK, source.current_readable_tick)
+
+
 def check_loss_index(log: AssembledLog) -> None:
     """Users see the index, so it must list every archived loss and nothing that is stored as data."""
     indexed = list_content_ranges(log.indexed_losses)
     final_losses = clip_ranges(list_content_ranges(log.list_recorded_losses()), MIN_TICK, log.final_tick)
-    for tick_range in subtract_ranges(final_losses, indexed):
+    counted = intersect_ranges(list_content_ranges(log.list_stored_gaps()), merge_ranges(list_gap_ranges(log.totals)))
+    for tick_range in subtract_ranges(final_losses, [*indexed, *counted]):
         log.add_violation(ViolationKind.MISREPORTED, tick_range, "the archive records a loss that the loss index omits")
     for tick_range in intersect_ranges(list_data_ranges(log), indexed):
         log.add_violation(ViolationKind.MISREPORTED, tick_range, "the loss index lists them, but they are stored")
+
+
+def check_loss_totals(log: AssembledLog) -> None:
+    """A total equals the stored gaps of its range. Released and `storage_lost` ticks may have had more."""
+    stored_gaps = list_content_ranges(log.list_stored_gaps())
+    readable = list_content_ranges(part for part in log.content if part.gap_reason is not GapReason.STORAGE_LOST)
+    for total, tick_range in zip(log.totals, list_gap_ranges(log.totals), strict=True):
+        stored_ticks = count_ticks(clip_ranges(stored_gaps, *tick_range))
+        if not 0 <= total.lost_ticks - stored_ticks <= count_ticks(subtract_ranges([tick_range], readable)):
+            cause = f"their total has lost_ticks={total.lost_ticks}, but their stored gaps have {stored_ticks} ticks"
+            log.add_violation(ViolationKind.MISREPORTED, tick_range, cause)
+    for tick_range in find_overlaps(sorted(list_gap_ranges(log.totals))):
+        log.add_violation(ViolationKind.MISREPORTED, tick_range, "two totals of the loss index count them")
+
+
+def count_unreadable_gap_ticks(log: AssembledLog) -> int:
+    """Return how many ticks of the totals have no stored gap, as after a release."""
+    counted = intersect_content(log.list_stored_gaps(), list_gap_ranges(log.totals))
+    return max(0, sum(total.lost_ticks for total in log.totals) - count_ticks(list_content_ranges(counted)))
 
 
 def check_requests(log: AssembledLog, requests: LogRequests) -> None:
@@ -225,14 +289,15 @@ def list_losses(log: AssembledLog, requests: LogRequests) -> list[ContentRange]:
     absent = subtract_ranges([(MIN_TICK, MAX_TICK)], list_content_ranges(log.content))
     losses += intersect_content(log.indexed_losses, absent)
     skipped = intersect_content(log.list_intended_gaps(), requests.requested)
-    late = list_content_ranges([*skipped, *(loss for loss in losses if loss.gap_reason is GapReason.ALERT_LATE)])
-    # An archive file is immutable, so only the loss index shows that a later window had requested its gap in time.
-    overruns = intersect_content(
-        [loss for loss in log.indexed_losses if loss.gap_reason is GapReason.RING_OVERRUN],
-        merge_ranges([*late, *list_content_ranges(log.list_intended_gaps())]),
+    late = [ContentRange(*part, GapReason.ALERT_LATE) for part in list_content_ranges(skipped)]
+    provisional = [*late, *(loss for loss in losses if loss.gap_reason and loss.gap_reason.is_provisional)]
+    # An archive file is immutable, so only the loss index has the final reason of a provisional record.
+    indexed = intersect_content(
+        [loss for loss in log.indexed_losses if loss.gap_reason is not GapReason.STORAGE_LOST],
+        list_content_ranges([*provisional, *log.list_intended_gaps()]),
     )
     return [
-        *(loss for loss in losses if loss.gap_reason is not GapReason.ALERT_LATE),
-        *overruns,
-        *(ContentRange(*part, GapReason.ALERT_LATE) for part in subtract_ranges(late, list_content_ranges(overruns))),
+        *(loss for loss in losses if loss.gap_reason and not loss.gap_reason.is_provisional),
+        *indexed,
+        *intersect_content(provisional, subtract_ranges([(MIN_TICK, MAX_TICK)], list_content_ranges(indexed))),
     ]

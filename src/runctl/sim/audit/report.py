@@ -32,13 +32,14 @@ class ViolationKind(StrEnum):
 class Violation(Struct, frozen=True):
     kind: ViolationKind
     message: str
+    slot: int | None = None
 
     def __str__(self) -> str:
         return f"{self.kind}: {self.message}"
 
 
 def build_violation(kind: ViolationKind, log_range: LogRange, cause: str) -> Violation:
-    return Violation(kind, f"{log_range}: {cause}")
+    return Violation(kind, f"{log_range}: {cause}", log_range.slot)
 
 
 class AuditReport(Struct, frozen=True, kw_only=True):
@@ -50,6 +51,8 @@ class AuditReport(Struct, frozen=True, kw_only=True):
     violation_counts: dict[ViolationKind, int]
     lost_ticks: int
     lost_ticks_by_reason: dict[str, int]
+    # The `frontend_down` ticks, and the `cause_unknown` ones for which the front-end's ledger has an outage.
+    frontend_lost_ticks: int = 0
     # Ticks in the logs whose bytes equal the ledger's.
     verified_ticks: int
     # Ticks that were requested and produced, but are neither saved nor in a gap yet.

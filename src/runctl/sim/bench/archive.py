@@ -1,7 +1,9 @@
-"""Times archiving, `verify` and `export`: `python -m runctl.sim.bench.archive [--case dump|run]`.
+"""Times archiving, `verify` and `export`: `python -m runctl.sim.bench.archive [--case CASE]`.
 
 `dump` is a 1 GB dump with the slots of `lab`, and `run` a 5 s run with the slots of `large`. Both use 12 underground
-servers. To time another version, run this file with that version's `python -P`.
+servers. `real-rate` is a 5 GB dump of two slots of 1.7 GB/s, whose repair is timed too. It needs 30 GB of space.
+`first-file` times the first files of a default dump during a run on `small`, and `first-file-lab` on all of `lab`.
+To time another version, run this file with that version's `python -P`.
 """
 
 import argparse
@@ -18,23 +20,43 @@ from pathlib import Path
 
 import psutil
 
-from runctl.model.identifiers import NodeKind
+from runctl.api.schemas.archive import FileInfo
+from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.names import parse_slots
+from runctl.model.ticks import Tick, TickRange, subtract_ranges, to_ticks
 from runctl.sim.bench.commands import REPEAT_COUNT, RUN_DURATION_S
 from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
+from runctl.sim.bench.saves import Extremes
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
-from runctl.sim.profiles import PROFILES, build_profile
+from runctl.sim.faults import FaultKind, list_process_targets
+from runctl.sim.profiles import PROFILES, REAL_RAW_BYTES_PER_S, build_profile, define_real_rate_profile
+from runctl.storage.offline import list_log_files
 
-PROFILES_BY_CASE = {"dump": "lab", "run": "large"}
+PROFILES_BY_CASE = {"dump": "lab", "run": "large", "real-rate": "real-rate"}
+FIRST_FILE_PROFILES = {"first-file": "small", "first-file-lab": "lab"}
+# The time until the archive has this much of a dump, for every slot, is measured.
+PREFIX_DURATIONS_S = (1, 8)
 RACK_SIZES = (3,) * 4
 SLOTS_PER_READOUT_PROCESS = 100
 SAMPLE_INTERVAL_S = 0.01
+LIST_INTERVAL_S = 0.25
 ARCHIVE_TIMEOUT_S = 300.0
+REPAIR_IDLE_S = 3.0
+# Less growth of the logs may be metadata.
+MIN_REPAIR_BYTES = 2**20
 MEASURED_KINDS = ("api", "archiver", "controller", "storage")
 
 
 def build_config(case: str, slot_count: int | None, has_all_servers: bool) -> Document:
+    if case in FIRST_FILE_PROFILES:
+        return build_profile(PROFILES[FIRST_FILE_PROFILES[case]], {})
+    if case == "real-rate":
+        profile = define_real_rate_profile(2, REAL_RAW_BYTES_PER_S)
+        profile = dataclasses.replace(profile, surface_server_count=4, archiver_count=4)
+        overrides = {"ring_depth_s": 60, "dump.pretrigger_s": 1, "dump.duration_s": 0.5}
+        return build_profile(profile, overrides | {"simulation.checksum_disks": False})
     profile = PROFILES[PROFILES_BY_CASE[case]]
     profile = dataclasses.replace(profile, slot_count=slot_count or profile.slot_count)
     if not has_all_servers:
@@ -66,6 +88,30 @@ def read_cpu_times(cluster: SimulatedCluster) -> dict[str, float]:
 
 def measure_cpu_times(cluster: SimulatedCluster, initial_times_s: dict[str, float]) -> dict[str, float]:
     return {kind: round(time_s - initial_times_s[kind], 2) for kind, time_s in read_cpu_times(cluster).items()}
+
+
+def measure_repair(cluster: SimulatedCluster, server_name: str) -> dict[str, object]:
+    """Wipe a server's disks, and wait until the logs have grown and then stayed the same for REPAIR_IDLE_S."""
+
+    def count_log_bytes() -> int:
+        directories = [cluster.get_node_directory(node.name) for node in cluster.spec.list_nodes(NodeKind.STORAGE)]
+        return sum(path.stat().st_size for directory in directories for path in list_log_files(directory))
+
+    cluster.inject_fault(FaultKind.WIPE_DISK, f"server/{server_name}")
+    wipe_time, initial_bytes = time.monotonic(), count_log_bytes()
+    wait_until(lambda: count_log_bytes() > initial_bytes + MIN_REPAIR_BYTES, "repair starts")
+    start_time, start_bytes, cpu_times_s = time.monotonic(), count_log_bytes(), read_cpu_times(cluster)
+    end_time, end_bytes = start_time, start_bytes
+    while time.monotonic() < end_time + REPAIR_IDLE_S:
+        time.sleep(SAMPLE_INTERVAL_S)
+        if (byte_count := count_log_bytes()) > end_bytes + MIN_REPAIR_BYTES:
+            end_time, end_bytes = time.monotonic(), byte_count
+    return {
+        "wall_s": round(end_time - wipe_time, 2),
+        "copied_bytes": end_bytes - initial_bytes,
+        "busy_mb_per_s": round((end_bytes - start_bytes) / max(end_time - start_time, SAMPLE_INTERVAL_S) / 1e6),
+        "cpu_s": measure_cpu_times(cluster, cpu_times_s),
+    }
 
 
 def is_archiver_busy(directory: Path, label: str) -> bool:
@@ -112,6 +158,37 @@ def measure_archiving(cluster: SimulatedCluster, label: str, slot_count: int) ->
     }
 
 
+def measure_first_files(experiment: Experiment) -> dict[str, object]:
+    """Times count from the alert, and are missing if the dump ended first. The extremes cover the whole dump."""
+    experiment.start_run()
+    time.sleep(RUN_DURATION_S)
+    window = experiment.start_dump()
+    alert_time, stop_time = map(experiment.clock.to_monotonic_time, (window.accepted_tick, window.stop_tick))
+    metrics: dict[str, object] = {}
+    while time.monotonic() < stop_time:
+        time.sleep(LIST_INTERVAL_S)
+        files, elapsed_s = experiment.client.list_files(dump_number=1), round(time.monotonic() - alert_time, 1)
+        if files:
+            metrics.setdefault("first_file_s", elapsed_s)
+        for duration_s in PREFIX_DURATIONS_S:
+            prefix = window.start_tick, Tick(window.start_tick + to_ticks(duration_s))
+            if all(_has_range(files, slot.slot, prefix) for slot in experiment.spec.slots):
+                metrics.setdefault(f"first_{duration_s}_s_archived_s", elapsed_s)
+    experiment.stop_run()
+    saves = experiment.read_remaining_saves()
+    later = Extremes().add_saves(save for save in saves if save.produced_time > alert_time)
+    return metrics | {
+        "state": experiment.wait_for_dump(),
+        "min_ring_headroom_s": round(Extremes().add_saves(saves).min_ring_headroom_s, 3),
+        "min_ring_headroom_after_lookback_s": round(later.min_ring_headroom_s, 3),
+    }
+
+
+def _has_range(files: list[FileInfo], slot: SlotId, ticks: TickRange) -> bool:
+    ranges = [(file.start_tick, file.stop_tick) for file in files if slot in parse_slots(file.slots)]
+    return not subtract_ranges([ticks], ranges)
+
+
 def measure_command(cluster: SimulatedCluster, command: str) -> dict[str, object]:
     cpu_times_s = read_cpu_times(cluster)
     arguments = [sys.executable, "-P", "-m", "runctl", "--json", "--config", str(cluster.client_config_path)]
@@ -130,23 +207,37 @@ def run_case(experiment: Experiment, case: str, repeat_count: int) -> None:
     def print_metrics(step: str, metrics: dict[str, object]) -> None:
         print(json.dumps({"case": case, "step": step, **metrics}), flush=True)
 
+    if case in FIRST_FILE_PROFILES:
+        print_metrics("archive", measure_first_files(experiment))
+        return
     cluster = experiment.cluster
-    if case == "dump":
-        experiment.start_dump()
-        experiment.wait_for_dump()
-    else:
+    kind = "run" if case == "run" else "dump"
+    if case == "run":
         experiment.start_run()
         time.sleep(RUN_DURATION_S)
         experiment.stop_run()
-    print_metrics("archive", measure_archiving(cluster, f"{case}000001", len(cluster.spec.slots)))
+    elif case == "dump":
+        experiment.start_dump()
+        experiment.wait_for_dump()
+    else:
+        archivers = list_process_targets(cluster.spec, NodeKind.ARCHIVER)
+        cluster.inject_fault(FaultKind.PAUSE, *archivers)
+        experiment.start_dump()
+        experiment.measure_settle_time()
+        print_metrics("repair", measure_repair(cluster, experiment.get_slots()[0].storage_servers[0]))
+        print_metrics("export from storage", measure_command(cluster, "export --dump 1 --output files"))
+        cluster.restore(*archivers)
+    print_metrics("archive", measure_archiving(cluster, f"{kind}000001", len(cluster.spec.slots)))
     wait_until(lambda: not any(disk.backlog_bytes for disk in cluster.client.list_storage()), "the logs are trimmed")
-    for command in repeat_count * [f"verify --{case} 1", f"export --{case} 1 --output files"]:
+    for command in repeat_count * [f"verify --{kind} 1", f"export --{kind} 1 --output files"]:
         print_metrics(command.split()[0], measure_command(cluster, command))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--case", choices=PROFILES_BY_CASE, help="the default is both")
+    parser.add_argument(
+        "--case", choices=PROFILES_BY_CASE | FIRST_FILE_PROFILES, help="the default is dump, run and real-rate"
+    )
     parser.add_argument("--slots", type=int, help="replaces the case's slot count, at the same total rate")
     parser.add_argument("--all-servers", action="store_true", help="use every server of `lab` and `large`")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="for the cluster's data")

@@ -12,15 +12,16 @@ from msgspec.structs import replace
 
 from runctl.api.errors import ApiError, BadInputError, UnavailableError
 from runctl.api.schemas.slots import SlotInfo
-from runctl.model.identifiers import Stream
+from runctl.model.identifiers import TRIGGER_STREAMS, Stream
 from runctl.model.schedule import Window
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import subtract_ranges
+from runctl.node.spans import SPAN_DIRECTORY_VARIABLE
 from runctl.readout.trace import TRACE_DIRECTORY_VARIABLE
 from runctl.sim.audit.report import AuditError
 from runctl.sim.bench.saves import Save, SaveMeter, TraceReader
 from runctl.sim.cluster import SimulatedCluster
-from runctl.sim.diagnostics import save_logs
+from runctl.sim.diagnostics import save_evidence
 from runctl.sim.documents import Document
 from runctl.sim.errors import SimulationError
 from runctl.sim.frontend.clock import open_clock
@@ -31,9 +32,10 @@ from runctl.sim.validation import validate_document
 
 POLL_INTERVAL_S = 0.1
 WAIT_TIMEOUT_S = 90.0
+# Leases are reviewed a second after the boot, and status needs another second to show the result.
+TOLERANCE_TIMEOUT_S = 5.0
 # For etcd's preallocated logs, the storage nodes' reserve files and process output.
 BASE_DISK_BYTES = 10**9
-MAX_LOG_LINE_COUNT = 20_000
 
 
 def wait_until(condition: Callable[[], object], goal: str, timeout_s: float = WAIT_TIMEOUT_S) -> None:
@@ -79,6 +81,15 @@ class Experiment:
         self._run_windows: dict[int, Window] = {}
         self._dump_windows: dict[int, Window] = {}
 
+    def wait_for_two_rack_tolerance(self) -> bool:
+        """Return whether status comes to say that the new cluster would survive the loss of any two racks."""
+        deadline = time.monotonic() + TOLERANCE_TIMEOUT_S
+        while self.client.get_status().tolerated_rack_loss_count != 2:
+            if time.monotonic() > deadline:
+                return False
+            time.sleep(POLL_INTERVAL_S)
+        return True
+
     def start_run(self) -> int:
         run = self.client.start_run()
         window = Window(stream=Stream.REDUCED, start_tick=run.start_tick, accepted_tick=run.start_tick)
@@ -109,6 +120,9 @@ class Experiment:
             stream=Stream.RAW, start_tick=dump.start_tick, stop_tick=dump.stop_tick, accepted_tick=dump.accepted_tick
         )
         return self._dump_windows[dump.number]
+
+    def list_dump_windows(self) -> list[Window]:
+        return list(self._dump_windows.values())
 
     def wait_for_dump(self) -> str:
         """Return the final state of the latest dump."""
@@ -143,6 +157,8 @@ class Experiment:
 
     def read_new_saves(self) -> Iterator[Save]:
         windows = [*self._run_windows.values(), *self._dump_windows.values()]
+        if self.spec.trigger_types:
+            windows += [replace(run, stream=stream) for run in self._run_windows.values() for stream in TRIGGER_STREAMS]
         return self.meter.measure_saves(self._traces.read_new_records(), windows)
 
     def read_remaining_saves(self) -> list[Save]:
@@ -166,15 +182,19 @@ def start_experiment(
     run_duration_s: float = 10.0,
     intercept_disk_calls: bool = True,
     is_archive_awaited: bool = True,
+    traces_spans: bool = False,
     report_progress: Callable[[str], None] = lambda _: None,
 ) -> Iterator[Experiment]:
     """Boot a cluster in a new subdirectory of `parent_directory`, and delete it afterwards. A failure leaves a log."""
-    check_free_space(parent_directory, validate_document(config)[0], run_duration_s, is_archive_awaited)
+    spec, traffic_settings = validate_document(config)
+    if not traffic_settings.checksum_disks:
+        check_free_space(parent_directory, spec, run_duration_s, is_archive_awaited)
     layout = ClusterLayout(parent_directory / f"runctl-{secrets.token_hex(6)}")
+    variables = [TRACE_DIRECTORY_VARIABLE, *([SPAN_DIRECTORY_VARIABLE] if traces_spans else [])]
     cluster = SimulatedCluster.start(
         layout.directory,
         config,
-        environment={TRACE_DIRECTORY_VARIABLE: str(layout.logs_directory)},
+        environment=dict.fromkeys(variables, str(layout.logs_directory)),
         intercept_disk_calls=intercept_disk_calls,
         report_progress=report_progress,
     )
@@ -186,7 +206,7 @@ def start_experiment(
     except BadInputError:
         raise
     except (SimulationError, AuditError, ApiError) as error:
-        raise SimulationError(f"{error}. The logs are in {save_logs(cluster, MAX_LOG_LINE_COUNT)}") from error
+        raise SimulationError(f"{error}. The logs are in {save_evidence(cluster)}") from error
     finally:
         if is_kept:
             cluster.detach()

@@ -19,6 +19,8 @@ from runctl.sim.faults import FaultKind
 from runctl.sim.validation import validate_document
 
 MAX_FAULT_DELAY_S = 1.0
+# The first half must use up the burst that a virtual disk allows.
+MIN_ROOFLINE_S = 10.0
 
 
 def scale_dump_rate(config: Document, bytes_per_s: float) -> Document:
@@ -32,9 +34,16 @@ def scale_dump_rate(config: Document, bytes_per_s: float) -> Document:
 
 
 def apply_load(settings: TrialSettings) -> tuple[TrialSettings, Metrics]:
-    roofline = settings.roofline_bytes_per_s or measure_roofline(settings.parent_directory).bytes_per_s
-    rates = {"offered_bytes_per_s": settings.load_fraction * roofline, "roofline_bytes_per_s": roofline}
-    return replace(settings, config=scale_dump_rate(settings.config, rates["offered_bytes_per_s"])), rates
+    """Scale the dump to the disk's sustained rate, and limit the simulated disks to it, so that no burst helps them."""
+    rates: Metrics = {}
+    if not (bytes_per_s := settings.roofline_bytes_per_s):
+        dump = validate_document(settings.config)[0].dump
+        duration_s = max(MIN_ROOFLINE_S, dump.pretrigger_s + dump.duration_s)
+        roofline = measure_roofline(settings.parent_directory, duration_s=duration_s)
+        bytes_per_s, rates["mean_relay_bytes_per_s"] = roofline.sustained_bytes_per_s, roofline.bytes_per_s
+    rates |= {"offered_bytes_per_s": settings.load_fraction * bytes_per_s, "roofline_bytes_per_s": bytes_per_s}
+    config = scale_dump_rate(settings.config, rates["offered_bytes_per_s"])
+    return replace(settings, config=config, roofline_bytes_per_s=bytes_per_s), rates
 
 
 def run_loaded_rack_loss_trial(settings: TrialSettings) -> Metrics:

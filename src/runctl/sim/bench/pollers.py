@@ -52,8 +52,9 @@ class StatusPollers:
     def __exit__(self, exception_type: object, *_: object) -> None:
         self._stopped.set()
         gc.unfreeze()
-        for thread in self._threads if exception_type is None else ():
-            thread.join()
+        if exception_type is None:
+            for thread in self._threads:
+                thread.join()
 
     def _poll_status(self, index: int) -> None:
         endpoints = self._settings.endpoints

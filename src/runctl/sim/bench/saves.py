@@ -24,6 +24,8 @@ from runctl.model.ticks import (
 from runctl.readout.trace import SAVE_RECORD, TRACE_SUFFIX, SaveRecord
 from runctl.sim.frontend.clock import GeneratorClock
 
+_STREAMS_BY_CODE = {stream.code: stream for stream in Stream}
+
 
 class Save(NamedTuple):
     """The first durable acknowledgement of a range of requested ticks. Times are on the monotonic clock."""
@@ -39,6 +41,7 @@ class Save(NamedTuple):
     unsaved_age_s: float
     ring_headroom_s: float
     is_lookback: bool
+    tick_count: int
 
 
 @dataclass
@@ -102,6 +105,7 @@ class SaveMeter:
                         unsaved_age_s=record.monotonic_time - to_time(max(fragment_end_tick, window.accepted_tick)),
                         ring_headroom_s=to_time(first_tick) + self._spec.ring_depth_s - record.monotonic_time,
                         is_lookback=fragment_end_tick <= window.accepted_tick,
+                        tick_count=last_tick - first_tick,
                     )
 
     def list_unsaved_ranges(self, slot: int, window: Window) -> list[TickRange]:
@@ -113,7 +117,7 @@ class SaveMeter:
         new_ranges = subtract_ranges([tick_range], self._saved_ranges[log])
         self._saved_ranges[log] = merge_ranges([*self._saved_ranges[log], tick_range])
         if slot := self._spec.slots_by_id.get(SlotId(record.slot)):
-            bytes_per_s = slot.raw_bytes_per_s if record.stream_code == Stream.RAW.code else slot.reduced_bytes_per_s
+            bytes_per_s = slot.get_declared_rate(_STREAMS_BY_CODE[record.stream_code])
             self._saved_bytes += bytes_per_s * to_seconds(count_ticks([tick_range]))
             self._unique_bytes += bytes_per_s * to_seconds(count_ticks(new_ranges))
         return new_ranges

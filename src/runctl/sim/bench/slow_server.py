@@ -105,7 +105,7 @@ def _limit_resource(cluster: SimulatedCluster, resource: Resource, target: str, 
     return cluster.inject_fault(kind, target, bytes_per_s=limit)
 
 
-def _wait_for_lookback(experiment: Experiment, dump: Window) -> list[Save]:
+def wait_for_lookback(experiment: Experiment, dump: Window) -> list[Save]:
     """Return the saves that were read while waiting."""
     saves: list[Save] = []
 
@@ -131,7 +131,7 @@ def run_slow_server_trial(settings: TrialSettings) -> Metrics:
         with StatusPollers(experiment.client.settings) as pollers:
             experiment.start_run()
             slots, dump = experiment.get_slots(), experiment.start_dump()
-            saves = _wait_for_lookback(experiment, dump)
+            saves = wait_for_lookback(experiment, dump)
             demand = _measure_highest_demand(resource, processes)
             target, limit = f"server/{demand.server}", _compute_limit(resource, demand)
             with contextlib.nullcontext() if has_control_plane else pause_control_plane(cluster):

@@ -15,6 +15,7 @@ from runctl.sim.audit.report import AuditReport
 from runctl.sim.bench.experiment import Experiment
 from runctl.sim.bench.pollers import StatusPollers
 from runctl.sim.bench.saves import Extremes
+from runctl.sim.diagnostics import save_evidence
 from runctl.sim.documents import Document
 from runctl.sim.faults import FaultKind, list_process_targets
 from runctl.sim.properties.headroom import check_ring_headroom
@@ -37,7 +38,7 @@ class TrialSettings:
     report_progress: Callable[[str], None]
     # The dump rate as a fraction of the roofline, or 0 for the profile's own rate.
     load_fraction: float = 0.0
-    # The payload rate to which the storage nodes' disks are limited together, in place of the measured roofline.
+    # The payload rate to which the storage nodes' disks are limited together.
     roofline_bytes_per_s: float | None = None
     # If positive, this replaces `fault_count` as the length of a `chaos` trial.
     burst_count: int = 0
@@ -46,6 +47,8 @@ class TrialSettings:
     # In `slow-server`: what becomes slow, and whether the control plane runs. With None, the trials take turns.
     slow_resource: str | None = None
     has_control_plane: bool | None = None
+    # In `real-rate`: whether a rack loses power.
+    has_fault: bool = True
 
 
 def limit_disk_rates(experiment: Experiment, settings: TrialSettings) -> None:
@@ -67,17 +70,20 @@ def conclude_trial(
     initial_slots: Mapping[int, SlotInfo],
     orphaned_slots: Collection[int] = (),
 ) -> Metrics:
-    """Count the changes of owner since `initial_slots`, and audit the cluster."""
+    """Count the changes of owner since `initial_slots`, and audit the cluster. Keep the evidence of a failure."""
     move_counts = {
         slot: info.move_count - initial_slots[slot].move_count for slot, info in experiment.get_slots().items()
     }
     load_average = os.getloadavg()[0]
-    return describe_trial(experiment, extremes, pollers, audit_cluster(experiment.cluster)) | {
+    metrics = describe_trial(experiment, extremes, pollers, audit_cluster(experiment.cluster)) | {
         "orphaned_slots": len(orphaned_slots),
         "orphan_moves": sum(move_counts[slot] for slot in orphaned_slots),
         "healthy_moves": sum(count for slot, count in move_counts.items() if slot not in orphaned_slots),
         "load_average": load_average,
     }
+    if metrics["violations"] or metrics["healthy_moves"] or not metrics["audit_ok"] or int(metrics["lost_ticks"]):
+        metrics["log_path"] = str(save_evidence(experiment.cluster))
+    return metrics
 
 
 def describe_trial(experiment: Experiment, extremes: Extremes, pollers: StatusPollers, audit: AuditReport) -> Metrics:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from runctl.model.chunks import Chunk, Fragment, build_data_chunk, build_gap_chunk, iterate_fragments
 from runctl.model.gaps import Gap, GapReason
-from runctl.model.identifiers import SlotId
+from runctl.model.identifiers import TRIGGER_STREAMS, SlotId
 from runctl.model.ticks import MAX_TICK, Tick, TickRange, clip_ranges, to_ticks
 from runctl.protocol.base import Message
 from runctl.protocol.frontend import ReadRings, RingData, RingRead
@@ -80,14 +80,17 @@ def build_faulty_reply(
     if _select_corruptions(active, Corruption.REPLY_TYPE):
         return ReadRings()
     reply = read_rings(reads, compute_faulty_tick(active, true_tick))
-    for read, chunks in zip(reads, reply.results, strict=True) if periods else ():
-        if not chunks:
-            continue
-        dropped = list_dropped_ranges(periods, read.slot)
-        corrupted = _list_ranges(_select_corruptions(periods, Corruption.PAYLOAD_CHECKSUM), read.slot)
-        chunks[:] = [part for chunk in chunks for part in _alter_fragments(chunk, dropped, corrupted)]
-        if _list_ranges(_select_corruptions(active, Corruption.CHUNK_CHECKSUM), read.slot):
-            chunks[:] = [replace(chunk, checksum=chunk.checksum ^ 1) for chunk in chunks]
+    if periods:
+        for read, chunks in zip(reads, reply.results, strict=True):
+            if not chunks:
+                continue
+            # The front-end produces the trigger streams itself, so they do not cross the link.
+            if read.stream not in TRIGGER_STREAMS:
+                dropped = list_dropped_ranges(periods, read.slot)
+                corrupted = _list_ranges(_select_corruptions(periods, Corruption.PAYLOAD_CHECKSUM), read.slot)
+                chunks[:] = [part for chunk in chunks for part in _alter_fragments(chunk, dropped, corrupted)]
+            if _list_ranges(_select_corruptions(active, Corruption.CHUNK_CHECKSUM), read.slot):
+                chunks[:] = [replace(chunk, checksum=chunk.checksum ^ 1) for chunk in chunks]
     return reply
 
 

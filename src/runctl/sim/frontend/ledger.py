@@ -2,7 +2,8 @@
 
 The plan determines the bytes. Each start of the process adds a session file with the produced tick range and one
 record per seek. Sequential reads need no record, so the ledger grows with failovers and not with time. A second file
-lists the reads at which a stream changed connection, and a third the periods in which no writer was served.
+lists the reads at which a stream changed connection, a third the periods in which no writer was served, and a fourth
+the entries of the trigger streams.
 """
 
 import mmap
@@ -31,6 +32,17 @@ CONCURRENT_RECORD = struct.Struct("=IIQQQQQ46p")
 CONCURRENT_SUFFIX = ".concurrent-reads"
 SILENCE_RECORD = struct.Struct("=QQ")
 SILENCE_SUFFIX = ".silences"
+ENTRY_RECORD = struct.Struct("=IIQII")
+ENTRY_SUFFIX = ".trigger-entries"
+
+
+class TriggerEntry(NamedTuple):
+    # 0 in the `decisions` stream, which all slots of a front-end share.
+    slot: SlotId
+    stream_code: int
+    tick: Tick
+    crc32c: int
+    size: int
 
 
 class Seek(NamedTuple):
@@ -65,6 +77,7 @@ class Session(Struct, frozen=True):
     concurrent_reads: list[ConcurrentRead] = []
     # The periods in which the process served no writer, for example because it was paused or cut off.
     silences: list[TickRange] = []
+    trigger_entries: list[TriggerEntry] = []
 
 
 class Ledger(Struct, frozen=True):
@@ -79,12 +92,13 @@ class SessionWriter:
     """Everything is written before the reply that it describes, and survives SIGKILL."""
 
     def __init__(self, frontend_directory: Path, start_tick: Tick) -> None:
-        self.start_tick = start_tick
+        self.start_tick, self.directory = start_tick, frontend_directory
         path = frontend_directory / f"{start_tick:020d}.session"
         write_file_atomically(path, HEADER.pack(FORMAT_VERSION, start_tick, start_tick))
         self._file = path.open("a+b", buffering=0)
         self._concurrent_file = path.with_suffix(CONCURRENT_SUFFIX).open("wb", buffering=0)
         self._silence_file = path.with_suffix(SILENCE_SUFFIX).open("wb", buffering=0)
+        self._entry_file = path.with_suffix(ENTRY_SUFFIX).open("wb", buffering=0)
         self._header = memoryview(mmap.mmap(self._file.fileno(), HEADER.size)).cast("Q")
         self._header_lock = threading.Lock()
 
@@ -97,6 +111,9 @@ class SessionWriter:
 
     def record_concurrent_read(self, read: ConcurrentRead) -> None:
         self._concurrent_file.write(CONCURRENT_RECORD.pack(*read))
+
+    def record_trigger_entry(self, entry: TriggerEntry) -> None:
+        self._entry_file.write(ENTRY_RECORD.pack(*entry))
 
     def record_silence(self, start_tick: Tick, end_tick: Tick) -> None:
         self._silence_file.write(SILENCE_RECORD.pack(start_tick, end_tick))
@@ -113,7 +130,8 @@ def read_session(path: Path) -> Session:
     seeks = list(starmap(Seek, _unpack_records(READ_RECORD, content[HEADER.size :])))
     concurrent_reads = starmap(ConcurrentRead, _read_records(CONCURRENT_RECORD, path.with_suffix(CONCURRENT_SUFFIX)))
     silences = merge_ranges(_read_records(SILENCE_RECORD, path.with_suffix(SILENCE_SUFFIX)))
-    return Session(start_tick, produced_tick, seeks, list(concurrent_reads), silences)
+    entries = starmap(TriggerEntry, _read_records(ENTRY_RECORD, path.with_suffix(ENTRY_SUFFIX)))
+    return Session(start_tick, produced_tick, seeks, list(concurrent_reads), silences, list(entries))
 
 
 def _read_records(layout: struct.Struct, path: Path) -> Iterator[tuple[Any, ...]]:

@@ -52,8 +52,13 @@ class TrafficClass(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     seed: Annotated[int, Meta(ge=0, lt=2**63 - 1)] = 0
     max_fragment_bytes: Annotated[int, Meta(ge=4096, le=16 * 2**20)] = 2**20
+    # The limit of the streams that triggers cut. None means the grid's interval.
+    max_fragment_s: Annotated[float, Meta(ge=1e-5, le=1)] | None = None
     readout_latency_s: Annotated[float, Meta(ge=0, le=1)] = 0.0
     traffic_classes: tuple[TrafficClass, ...] = ()
+    # Storage keeps no payloads, so any rate fits on one machine, and every figure is a CPU ceiling. It is off because
+    # such a disk stores nothing durably, and ignores most disk faults (journal/real-rate-instrument.md).
+    checksum_disks: bool = False
 
 
 class InjectedBurst(Struct, frozen=True, array_like=True):
@@ -74,6 +79,7 @@ class StreamTraffic(Struct, frozen=True, kw_only=True):
     bytes_per_s: float
     burst: Burst | None = None
     max_fragment_bytes: int = 2**20
+    max_fragment_ticks: int | None = None
     injected_bursts: tuple[InjectedBurst, ...] = ()
 
 
@@ -112,10 +118,11 @@ def assign_traffic_classes(spec: ClusterSpec, settings: TrafficSettings) -> dict
 
 
 def build_frontend_plans(spec: ClusterSpec, settings: TrafficSettings) -> list[FrontendPlan]:
-    """Return one plan per front-end address. A slot that is in no traffic class carries its declared rates."""
+    """Return one plan per synthetic front-end. A slot that is in no traffic class carries its declared rates."""
     classes = assign_traffic_classes(spec, settings)
     streams: dict[Address, list[StreamTraffic]] = defaultdict(list)
-    for slot in spec.slots:
+    max_fragment_ticks = to_ticks(settings.max_fragment_s) if settings.max_fragment_s else None
+    for slot in (slot for slot in spec.slots if slot.frontend not in spec.supervised_frontends):
         traffic_class = classes.get(slot.slot)
         rates = traffic_class or slot
         streams[slot.frontend] += (
@@ -127,8 +134,9 @@ def build_frontend_plans(spec: ClusterSpec, settings: TrafficSettings) -> list[F
                 bytes_per_s=rates.raw_bytes_per_s if stream is Stream.RAW else rates.reduced_bytes_per_s,
                 burst=traffic_class.burst if traffic_class else None,
                 max_fragment_bytes=settings.max_fragment_bytes,
+                max_fragment_ticks=max_fragment_ticks if stream is slot.dump_stream else None,
             )
-            for stream in slot.streams
+            for stream in slot.declared_streams
         )
     depth_ticks = ceil_to_grid(to_ticks(spec.ring_depth_s), spec.grid_ticks)
     return [
@@ -152,13 +160,17 @@ def read_plan(frontend_directory: Path) -> FrontendPlan:
     return msgspec.json.decode((frontend_directory / PLAN_FILE).read_bytes(), type=FrontendPlan)
 
 
+def read_plans(directory: Path) -> list[FrontendPlan]:
+    return [read_plan(path.parent) for path in directory.glob(f"*/{PLAN_FILE}")]
+
+
 def prepare_frontends(spec: ClusterSpec, settings: TrafficSettings, directory: Path) -> dict[Address, Path]:
     """Create the shared clock and one directory per front-end under `directory`. A second call may add slots."""
     return write_plans(build_frontend_plans(spec, settings), directory)
 
 
 def write_plans(plans: list[FrontendPlan], directory: Path) -> dict[Address, Path]:
-    previous_traffic = index_traffic([read_plan(path.parent) for path in directory.glob(f"*/{PLAN_FILE}")])
+    previous_traffic = index_traffic(read_plans(directory))
 
     def keep_bursts(traffic: StreamTraffic) -> StreamTraffic:
         previous = previous_traffic.get((traffic.slot, traffic.stream), traffic)
@@ -171,6 +183,7 @@ def write_plans(plans: list[FrontendPlan], directory: Path) -> dict[Address, Pat
                 f"the traffic of slot {traffic.slot} differs from the one recorded in {directory}, which would "
                 "invalidate the audit; restore the seed and rates, or start a new cluster in a new directory"
             )
+    directory.mkdir(parents=True, exist_ok=True)
     frontend_directories = {}
     for plan in plans:
         frontend_directory = directory / f"frontend-{plan.address.host}-{plan.address.port}"

@@ -10,6 +10,7 @@ import psutil
 from setproctitle import setproctitle
 
 from runctl.api.errors import BadInputError
+from runctl.node.directories import delete_directories, list_ring_directories
 from runctl.node.process_tree import become_subreaper, reap_children
 from runctl.sim.host.forking import fork_process
 from runctl.sim.layout import ClusterLayout
@@ -39,6 +40,7 @@ def run_reaper(layout: ClusterLayout) -> None:
         while descendants := psutil.Process().children(recursive=True):
             kill_processes([process.pid for process in descendants])
             reap_children()
+        delete_directories(list_ring_directories(layout.servers_directory / "*"))
     if is_abandoned:
         layout.delete_files(record)
 

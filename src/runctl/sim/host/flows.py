@@ -22,9 +22,10 @@ def list_uncabled_flows(machines: Machines) -> list[Flow]:
     spec = machines.spec
     sources: defaultdict[Address, set[Endpoint]] = defaultdict(set)
     frontends = {slot.frontend for slot in spec.slots}
-    for server in spec.servers if spec.cabled_servers else ():
-        for frontend in frontends.difference(spec.list_cabled_frontends(server.name)):
-            sources[frontend].update(map(Endpoint, server.hosts))
+    if spec.cabled_servers:
+        for server in spec.servers:
+            for frontend in frontends.difference(spec.list_cabled_frontends(server.name)):
+                sources[frontend].update(map(Endpoint, server.hosts))
     return [Flow(sources[frontend], {Endpoint(*frontend)}) for frontend in sources]
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from runctl.api.errors import BadInputError
 from runctl.model.spec import iterate_server_nodes
+from runctl.node.directories import delete_directories, list_ring_directories
 from runctl.sim.errors import SimulationError
 from runctl.sim.faults import (
     ALL_SERVERS,
@@ -193,6 +194,7 @@ class Injector:
         self._kill_processes(selections)
         for machine, _ in selections:
             machine.call_init(Init.drop_unsynced_writes)
+            delete_directories(list_ring_directories(machine.directory))
 
     def _end_faults(self, is_ended: Callable[[ActiveFault, Selection], bool]) -> None:
         self.continue_throttled_processes()

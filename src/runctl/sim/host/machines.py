@@ -13,7 +13,7 @@ from typing import Concatenate, NamedTuple, ParamSpec, TypeVar
 
 import psutil
 
-from runctl.api.errors import NotFoundError
+from runctl.api.errors import BadInputError, NotFoundError
 from runctl.model.identifiers import Address
 from runctl.model.spec import ClusterSpec, ServerSpec, iterate_server_nodes
 from runctl.sim.faults import FRONTEND_KIND, select_servers
@@ -64,9 +64,10 @@ class Selection(NamedTuple):
     @property
     def directory(self) -> Path:
         machine, process_name = self
-        for node in iterate_server_nodes(machine.server) if machine.server else ():
-            if node.name == process_name:
-                return get_node_directory(machine.directory, node)
+        if machine.server:
+            for node in iterate_server_nodes(machine.server):
+                if node.name == process_name:
+                    return get_node_directory(machine.directory, node)
         return machine.directory / (process_name or "")
 
 
@@ -115,9 +116,11 @@ class Machines:
     def resolve_target(self, target: str) -> list[Selection]:
         scope, _, name = target.partition("/")
         if scope == "module":
-            directories = {self._frontend_directories[slot.frontend] for slot in self.spec.slots if slot.module == name}
-            if not directories:
+            if not (addresses := {slot.frontend for slot in self.spec.slots if slot.module == name}):
                 raise NotFoundError.from_name(scope, name, sorted({slot.module for slot in self.spec.slots}))
+            if addresses & self.spec.supervised_frontends:
+                raise BadInputError(f"a server runs a front-end of module {name!r}; use server/NAME or process/NAME")
+            directories = {self._frontend_directories[address] for address in addresses}
             return [Selection(frontend) for frontend in self.frontends.values() if frontend.directory in directories]
         if scope != "process":
             return [Selection(self.servers[server_name]) for server_name in select_servers(self.spec, target)]

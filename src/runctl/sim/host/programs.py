@@ -28,6 +28,10 @@ def run_agent_program(layout: ClusterLayout, server_name: str) -> None:
     spec, directory = layout.read_spec(), layout.servers_directory / server_name
     if server := spec.servers_by_name.get(server_name):
         create_disk_directories(directory, server)
+    if layout.checksum_disks_path.exists():
+        from runctl.sim.checksum_disk import install_checksum_disks
+
+        install_checksum_disks(layout.frontends_directory)
     run_agent(server_name, spec, directory, layout.credentials_directory, root_directory=directory)
 
 

@@ -10,6 +10,7 @@
 //   isDestructive      The confirming button is red.
 //   isIrrevocable      The cluster cannot refuse an attempt that is on its way.
 //   needsController    The button is disabled while no controller is active.
+//   neededCells        "any" or "all": the button is disabled unless that many cells have an active controller.
 //   newRunPartition    The button is disabled while the partition of this name is degraded, and refuses new runs.
 //   rebuild            Returns the command for the present state, which the dialog offers after a refusal.
 //   isForExperts       An operator gets no button.
@@ -31,6 +32,10 @@ function describeOutage(command) {
   if (status.isStale) return "No API server answers";
   if (status.value?.is_store_available === false) return "etcd is unavailable, so only alerts work";
   if (command.needsController && status.value?.active_controller === null) return "No controller is active";
+  const cells = status.value?.cell_controllers ?? [];
+  if (cells.includes(null) && (command.neededCells === "all" || (command.neededCells && !cells.some(Boolean)))) {
+    return `No controller of cell ${cells.indexOf(null)} is active`;
+  }
   const partition = status.value?.partitions.find(({ name }) => name === command.newRunPartition);
   if (partition?.health === "degraded") return "A degraded partition refuses new runs";
   return undefined;

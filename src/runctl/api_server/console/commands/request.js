@@ -1,12 +1,16 @@
 // The life of one command, from its first attempt until the user has seen its outcome.
 
 import { api } from "../core/api.js";
+import { status } from "../core/cluster.js";
 import { getResource, refreshResources } from "../core/resource.js";
 import { loadSessionValue, saveSessionValue } from "../core/session.js";
 import { effect, signal } from "../core/view.js";
 
 const SUCCESS_DISPLAY_MS = 6000;
 const WAIT_NOTICE_DELAY_MS = 3000;
+
+// After these errors, the command may have changed something, and no further attempt will.
+const FINAL_ERROR_KINDS = ["failed", "request_expired"];
 
 export const ERROR_PHASES = ["refused", "failed"];
 
@@ -55,7 +59,7 @@ class CommandRequest {
       if (abortSignal.aborted) return;
       const isInconclusive = error.isTransient || error.kind === "unauthenticated";
       const isUnknown = isRetry ? isInconclusive : error.kind === "outcome_unknown";
-      const errorPhase = error.kind === "failed" ? "failed" : "refused";
+      const errorPhase = FINAL_ERROR_KINDS.includes(error.kind) ? "failed" : "refused";
       this.#setPhase(isUnknown ? "unknown" : errorPhase, error.message);
     }
     refreshResources();
@@ -74,7 +78,8 @@ class CommandRequest {
       if (result.is_abandoned) this.#setPhase("abandoned", `it will not be applied${cause && `, because ${cause}`}`);
       else await this.send({ isRetry: true });
     } catch (error) {
-      this.#setPhase("unknown", `it could not be abandoned: ${error.message}`);
+      if (FINAL_ERROR_KINDS.includes(error.kind)) this.#setPhase("failed", error.message);
+      else this.#setPhase("unknown", `it could not be abandoned: ${error.message}`);
     }
   }
 
@@ -102,7 +107,9 @@ function abandonWhenObsolete(request) {
 
 /** Send `command` with the `values` of its fields. See button.js for the properties of a command. */
 export function startRequest(command, values = {}) {
-  const requestId = crypto.randomUUID();
+  // With the position, a repeat is not applied again after etcd has lost the result. An alert has its own ID for that.
+  const position = command.isIrrevocable ? null : status.value?.history_position;
+  const requestId = crypto.randomUUID() + (position ? `@${position}` : "");
   const message = command.buildMessage?.(values, requestId) ?? {
     path: command.path,
     body: JSON.stringify({ ...command.body, ...values, request_id: requestId }),

@@ -42,6 +42,7 @@ export const buildMoveCommand = (slots = "") => ({
   fields: [buildSlotsField(slots), { name: "target_server", label: "Target server (optional)" }],
   path: "/slots/move",
   needsController: true,
+  neededCells: "any",
   describeResult: describeMoves,
 });
 
@@ -51,5 +52,6 @@ export const REBALANCE_COMMAND = {
   description: "Slots are spread evenly over the usable servers, with no gap.",
   path: "/slots/rebalance",
   needsController: true,
+  neededCells: "all",
   describeResult: describeMoves,
 };

@@ -8,7 +8,18 @@ const STATES_BY_SEVERITY = {
   ok: ["healthy", "complete"],
   neutral: ["ready", "running", "capturing", "stopped", "initial", "configured", "voter", "finished", "cleared"],
   notice: ["notice", "draining", "drained", "off", "configuring", "stopping", "starting"],
-  critical: ["critical", "degraded", "incomplete", "down", "failed", "full", "lost", "unowned", "no_capacity"],
+  critical: [
+    "critical",
+    "degraded",
+    "incomplete",
+    "unreadable",
+    "down",
+    "failed",
+    "full",
+    "lost",
+    "unowned",
+    "no_capacity",
+  ],
 };
 
 const getSeverity = (state) =>

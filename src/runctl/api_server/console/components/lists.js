@@ -105,10 +105,10 @@ export function LoadedList({ title, prefix = "", resource, rows = resource.value
 
 /**
  * For a list that the API searches and pages. `getKey` returns a row's cursor. Rows are shown newest first, unless the
- * API pages forward (`isAscending`).
+ * API pages forward (`isAscending`). `renderActions` gets the rows of the page.
  */
 export function PagedList({ title, prefix = "", path, filters = {}, isAscending = false, intervalMs, ...options }) {
-  const { id, actions, children, columns, getKey, emptyText } = options;
+  const { id, actions, renderActions, children, columns, getKey, emptyText } = options;
   const search = getParameter(`${prefix}search`);
   // The last key of each earlier page.
   const cursors = getParameter(`${prefix}pages`).split(" ").filter(Boolean);
@@ -121,7 +121,7 @@ export function PagedList({ title, prefix = "", path, filters = {}, isAscending 
   const showNextPage = () => setCursors([...cursors, getKey(rows[PAGE_SIZE - 1])]);
   const [first, previous, next] = isAscending ? ["First", "Previous", "Next"] : ["Newest", "Newer", "Older"];
   const controls = html`
-    ${actions}
+    ${actions}${renderActions?.(rows?.slice(0, PAGE_SIZE) ?? [])}
     <${SearchInput} title=${title} value=${search} onSearch=${setSearch} />
     <${Button} isDisabled=${!cursors.length} onClick=${() => setCursors([])}>${first}<//>
     <${Button} isDisabled=${!cursors.length} onClick=${() => setCursors(cursors.slice(0, -1))}>${previous}<//>

@@ -19,8 +19,18 @@ import { Badge, UserText } from "./basic.js";
 
 const LABELS = { pid: "PID", id: "ID", sha256: "SHA-256", time: "Time (UTC)", tick: "Time (UTC)" };
 
+class InexactCount {
+  constructor(count, prefix) {
+    this.count = count;
+    this.prefix = prefix;
+  }
+}
+
 export const renderLink = (page, name, text = name) => html`<a href=${buildDetailsAddress(page, name)}>${text}</a>`;
 export const formatTick = (tick) => formatDateTime(convertTickToTime(tick));
+
+// Tick 0 means that there is none yet.
+const renderTick = (tick) => (Number(tick) ? html`<span title="Tick ${tick}">${formatTick(tick)}</span>` : MISSING_VALUE);
 
 // The first pattern that matches a field's name applies.
 const RENDERERS = [
@@ -31,7 +41,7 @@ const RENDERERS = [
   [/^dump_numbers?$/, (number) => renderLink("dumps", number)],
   [/^(config_)?generation$/, (number) => renderLink("cluster", number)],
   [/^(state|health|severity)$/, (state) => html`<${Badge} text=${state} />`],
-  [/(^|_)tick$/, (tick) => html`<span title="Tick ${tick}">${formatTick(tick)}</span>`],
+  [/(^|_)tick$/, renderTick],
   [/lost_ticks$/, (count) => html`<span class=${Number(count) ? "error" : ""}>${formatSlotTime(count)}</span>`],
   [/_ticks$/, formatSlotTime],
   [/(^|_)time$|_until$/, formatDateTime],
@@ -57,7 +67,23 @@ function renderParameters(parameters) {
   return Object.keys(parameters).length ? Object.entries(parameters).map(renderEntry) : MISSING_VALUE;
 }
 
+/** Return `record`, a run or dump, with each count of lost ticks marked if it is a lower bound or an estimate. */
+export function markUnconfirmedLosses({ is_loss_known: isKnown = true, is_loss_estimated: isEstimated, ...record }) {
+  if (isKnown && !isEstimated) return record;
+  const prefix = `${isKnown ? "" : "at least "}${isEstimated ? "about " : ""}`;
+  const names = Object.keys(record).filter((name) => name.endsWith("lost_ticks"));
+  return { ...record, ...Object.fromEntries(names.map((name) => [name, new InexactCount(record[name], prefix)])) };
+}
+
+export const LOST_COLUMN = {
+  name: "lost_ticks",
+  render: (record) => renderValue("lost_ticks", markUnconfirmedLosses(record).lost_ticks),
+};
+
 export function renderValue(name, value) {
+  if (value instanceof InexactCount) {
+    return Number(value.count) ? [value.prefix, renderValue(name, value.count)] : html`<${Badge} text="unknown" />`;
+  }
   if ((value ?? "") === "") return MISSING_VALUE;
   if (/^parameter(s|_overrides)$/.test(name)) return renderParameters(value);
   if (typeof value === "boolean") return value ? "yes" : "no";

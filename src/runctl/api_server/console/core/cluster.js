@@ -21,9 +21,15 @@ async function fetchSettings() {
   return value;
 }
 
+/** A reply that waited to be read gives too early a tick, so `previous` stays if the reply's delay explains its lead. */
 async function fetchClockSample(previous) {
+  const requestMs = performance.now();
   const { present_tick: tick } = await api.get("/clock", { isUrgent: true });
-  return tick ? { tick: BigInt(tick), monotonicMs: performance.now() } : previous;
+  if (!tick) return previous;
+  const sample = { tick: BigInt(tick), monotonicMs: performance.now() };
+  if (!previous) return sample;
+  const leadTicks = previous.tick + convertMsToTicks(sample.monotonicMs - previous.monotonicMs) - sample.tick;
+  return leadTicks > 0n && leadTicks <= convertMsToTicks(sample.monotonicMs - requestMs) ? previous : sample;
 }
 
 export const status = getResource("status", 1000, () => api.get("/status", { isProbe: true }));
@@ -36,9 +42,14 @@ export const getScaledResource = (path) => getResource(path, getScaledInterval()
 export const getServers = () => getResource("/servers", Math.min(5000, getScaledInterval()));
 export const getRecentDumps = () => getScaledResource("/dumps?limit=10");
 
-/** Return the row of a run or dump without its list of losses, or undefined until it is loaded. */
+/**
+ * Return the row of a run or dump without its list of losses, or undefined until it is loaded.
+ * The loss in a stale row is only a lower bound.
+ */
 export function findRecord(path, number) {
-  return number ? getScaledResource(buildPath(path, { limit: 1, before: number + 1 })).value?.[0] : undefined;
+  const resource = number ? getScaledResource(buildPath(path, { limit: 1, before: number + 1 })) : undefined;
+  const record = resource?.value?.[0];
+  return record && resource.isStale ? { ...record, is_loss_known: false } : record;
 }
 
 /** Return the detector's present tick, or null if it is unknown. This computer's wall clock has no effect on it. */

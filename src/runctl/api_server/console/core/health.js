@@ -1,11 +1,21 @@
 // The headline that says whether data is safe, and its causes, each with a remedy.
 
-import { findRecord, getRecentDumps, getServers, settings, status } from "./cluster.js";
+import { alarms, findRecord, getRecentDumps, getServers, settings, status } from "./cluster.js";
 import { formatCount, formatDumpName, formatSlotTime, formatSlots, formatTime } from "./format.js";
 import { computed } from "./view.js";
 
 // These degrade health because evidence is missing, and say nothing about whether slots are being saved.
 const UNCONFIRMED_KEYS = ["cell_unavailable", "controller_isolated", "controller_slow"];
+
+/** A loss without an unacknowledged alarm is called earlier, so that nobody takes it for that of a present fault. */
+function describeLoss(noun, name, { number, lost_ticks: lostTicks, is_loss_known: isKnown }) {
+  if (!Number(lostTicks)) return null;
+  const key = `data_lost/${noun}/${number}`;
+  const isNew = Boolean(alarms.value?.some((alarm) => alarm.key === key && alarm.state === "active"));
+  const amount = `${isKnown ? "" : "at least "}${formatSlotTime(lostTicks)}`;
+  const cause = isNew ? `${name} has lost ${amount}` : `earlier, ${name} lost ${amount}`;
+  return { key, cause, isNew, remedy: `see \`runctl get gaps --${noun} ${number}\`, and note it in the logbook` };
+}
 
 /** Health recovers when a fault ends, so losses of the current runs and dumps are reported separately. */
 function listLosses({ partitions, open_dumps: openDumps }) {
@@ -13,12 +23,6 @@ function listLosses({ partitions, open_dumps: openDumps }) {
   const isCurrent = (dump) =>
     dump?.state === "capturing" || (dump && runs.some((run) => BigInt(run.start_tick) < BigInt(dump.stop_tick)));
   const dumps = [...openDumps.map((dump) => findRecord("/dumps", dump.number)), ...(getRecentDumps().value ?? [])];
-  const describeLoss = (noun, name, { number, lost_ticks: lostTicks }) =>
-    Number(lostTicks) > 0 && {
-      key: `data_lost/${noun}/${number}`,
-      cause: `${name} has lost ${formatSlotTime(lostTicks)}`,
-      remedy: `see \`runctl get gaps --${noun} ${number}\`, and note it in the logbook`,
-    };
   return [
     ...dumps.filter(isCurrent).map((dump) => describeLoss("dump", formatDumpName(dump), dump)),
     ...runs.map((run) => describeLoss("run", `run ${run.number}`, run)),
@@ -48,12 +52,14 @@ function listReminders({ exclusions }) {
 
 function listCauses(report, losses) {
   const { conditions } = report;
-  // A failure in a rack is the usual root cause of lost redundancy, so it comes before everything but a loss of data.
+  // Present faults precede past losses. A failure in a rack is the usual root cause of lost redundancy.
   const causes = [
     ...conditions.filter((condition) => condition.health === "degraded"),
-    ...losses,
     ...conditions.filter((condition) => condition.key.startsWith("rack_down/")),
+    ...conditions.filter((condition) => condition.health === "at_risk"),
+    ...losses.filter((loss) => loss.isNew),
     ...conditions,
+    ...losses,
     ...listReminders(report),
   ];
   return [...new Map(causes.map((cause) => [cause.key, cause])).values()];

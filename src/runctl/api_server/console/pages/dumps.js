@@ -5,6 +5,7 @@ import { CommandButton } from "../commands/button.js";
 import { Badge } from "../components/basic.js";
 import { Details } from "../components/details.js";
 import { PagedList } from "../components/lists.js";
+import { LOST_COLUMN, markUnconfirmedLosses } from "../components/values.js";
 import { getScaledInterval, getScaledResource } from "../core/cluster.js";
 import { capitalizeText, convertTicksToMs, formatDumpName, formatDuration } from "../core/format.js";
 import { html } from "../core/view.js";
@@ -18,7 +19,7 @@ const COLUMNS = [
   "start_time",
   { name: "length", render: (dump) => formatDuration(convertTicksToMs(dump.stop_tick - dump.start_tick) / 1000) },
   "progress",
-  "lost_ticks",
+  LOST_COLUMN,
   "pending_ticks",
   { name: "sources", width: 2, render: (dump) => [...new Set(dump.alerts.map((alert) => alert.source))].join(", ") },
   "cancelled_by",
@@ -37,7 +38,10 @@ export const DumpsPage = () => html`
   />
 `;
 
-const adaptFields = ({ number, start_time: startTime, ...dump }) => ({ ...dump, state: getDumpState(dump) });
+const adaptFields = ({ number, start_time: startTime, ...dump }) => ({
+  ...markUnconfirmedLosses(dump),
+  state: getDumpState(dump),
+});
 
 export function DumpPage({ name }) {
   const resource = getScaledResource(`/dumps/${encodeURIComponent(name)}`);

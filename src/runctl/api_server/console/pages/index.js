@@ -9,6 +9,7 @@ import { Files } from "../panels/stored-data.js";
 import { AlarmsPage } from "./alarms.js";
 import { ClusterPage, ConfigurationPage } from "./cluster.js";
 import { DumpPage, DumpsPage } from "./dumps.js";
+import { IncidentsPage } from "./incidents.js";
 import { OverviewPage } from "./overview.js";
 import { ProcessPage, ProcessesPage } from "./processes.js";
 import { RunPage, RunsPage } from "./runs.js";
@@ -29,6 +30,7 @@ const PAGES = [
   ["storage", "Storage", StoragePage],
   ["files", "Files", Files],
   ["events", "Events", Events],
+  ["incidents", "Incidents", IncidentsPage],
   ["logbook", "Logbook", Logbook],
   ["uptime", "Uptime", UptimePage],
   ["cluster", "Cluster", ClusterPage, ConfigurationPage],

@@ -16,13 +16,14 @@ import { Details } from "../components/details.js";
 import { Filters, readFilters } from "../components/filters.js";
 import { PagedList } from "../components/lists.js";
 import { Table } from "../components/table.js";
-import { renderLink } from "../components/values.js";
+import { LOST_COLUMN, markUnconfirmedLosses, renderLink } from "../components/values.js";
 import { getPresentTimeMs, getScaledInterval, getScaledResource } from "../core/cluster.js";
 import { convertTickToTime, convertTimeToTick, formatDuration } from "../core/format.js";
 import { html } from "../core/view.js";
 import { Events, Logbook } from "../panels/events.js";
 import { Gaps } from "../panels/gaps.js";
 import { Files, Verification } from "../panels/stored-data.js";
+import { RunTriggers } from "../panels/triggers.js";
 
 function getLengthS(run) {
   const stopMs = run.stop_tick ? convertTickToTime(run.stop_tick) : getPresentTimeMs();
@@ -58,7 +59,7 @@ const RUN_COLUMNS = [
   "state",
   "start_time",
   { name: "length", width: 1.1, render: (run) => formatDuration(getLengthS(run)) },
-  "lost_ticks",
+  LOST_COLUMN,
   "pending_ticks",
   { name: "tag", width: 0.7, render: renderTag },
   { name: "operator", width: 1.3 },
@@ -115,10 +116,10 @@ export const RunsPage = () => html`
   <//>
 `;
 
-const adaptFields = ({ number, start_time: startTime, ...run }) => ({
+const adaptFields = ({ number, start_time: startTime, triggers, ...run }) => ({
   state: run.state,
   length_s: getLengthS(run),
-  ...run,
+  ...markUnconfirmedLosses(run),
   pauses: run.pauses.map(([start, stop]) => ({ start_tick: start, stop_tick: stop })),
 });
 
@@ -131,6 +132,7 @@ export function RunPage({ name }) {
     ${
       resource.value &&
       html`
+        <${RunTriggers} resource=${resource} />
         <${Gaps} filters=${filters} />
         <${Logbook} prefix="notes-" filters=${filters} />
         <${Events} prefix="events-" filters=${filters} />

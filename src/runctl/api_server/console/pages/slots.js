@@ -81,8 +81,12 @@ export function SlotPage({ name }) {
   const current = getScaledResource("/slots").value?.find((slot) => String(slot.slot) === name);
 
   function adaptFields(description) {
-    const { slot, events, saved_ticks: savedTicks, ...fields } = { ...description, ...current };
-    return { ...fields, state: getState({ slot, ...fields }), saved_tick: savedTicks ?? fields.saved_tick };
+    const { slot, events, saved_ticks: savedTicks, final_ticks: finalTicks, ...fields } = {
+      ...description,
+      ...current,
+    };
+    // Unlike other fields whose names end in `_ticks`, these two are positions and not counts.
+    return { ...fields, state: getState({ slot, ...fields }), saved_tick: savedTicks, final_tick: finalTicks };
   }
 
   return html`

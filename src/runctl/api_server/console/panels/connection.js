@@ -45,6 +45,8 @@ export function Header() {
   `;
 }
 
+const RACK_COUNTS = ["no further rack", "one rack", "two racks"];
+
 export function Footer() {
   const renderEndpoint = ({ origin, isReachable }) => html`
     <a href="${origin}/${location.search}" target="_blank">
@@ -52,7 +54,8 @@ export function Footer() {
     </a>
   `;
   const parts = [
-    `Controller ${status.value?.active_controller ?? MISSING_VALUE}`,
+    `Survives the loss of ${RACK_COUNTS[status.value?.tolerated_rack_loss_count] ?? MISSING_VALUE}`,
+    `controller ${status.value?.active_controller ?? MISSING_VALUE}`,
     `etcd leader ${status.value?.store_leader ?? MISSING_VALUE}`,
     `configuration generation ${status.value?.generation ?? MISSING_VALUE}`,
     "times are UTC",

@@ -3,7 +3,7 @@
 import { ALERT_COMMAND, DRILL_COMMAND, buildCancelDrillCommand } from "../commands/alerts.js";
 import { CommandButton } from "../commands/button.js";
 import { Badge, Panel, Placeholder } from "../components/basic.js";
-import { formatTick, renderLink, renderValue } from "../components/values.js";
+import { LOST_COLUMN, formatTick, renderLink } from "../components/values.js";
 import { findRecord, getPresentTimeMs, getRecentDumps, status } from "../core/cluster.js";
 import { capitalizeText, convertTickToTime, formatDumpName, formatDuration } from "../core/format.js";
 import { html } from "../core/view.js";
@@ -12,7 +12,10 @@ import { html } from "../core/view.js";
 export const AlertButtons = () =>
   [DRILL_COMMAND, ALERT_COMMAND].map((command) => html`<${CommandButton} command=${command} needsStatus=${false} />`);
 
-export const getDumpState = (dump) => (dump.cancelled_by ? "cancelled" : (dump.state ?? "capturing"));
+export function getDumpState({ cancelled_by: cancelledBy, is_unreadable: isUnreadable, state = "capturing" }) {
+  if (cancelledBy) return "cancelled";
+  return isUnreadable && state === "capturing" ? "unreadable" : state;
+}
 
 export function renderDumpName(dump) {
   const name = capitalizeText(formatDumpName(dump));
@@ -45,7 +48,7 @@ const renderDump = (dump, record, progress) => html`
       ${dump.cancelled_by && html`<span class="muted">by ${dump.cancelled_by}</span>`}
     </div>
     <${Placeholder}>
-      From ${formatTick(dump.start_tick)}${record && [" · lost: ", renderValue("lost_ticks", record.lost_ticks)]}
+      From ${formatTick(dump.start_tick)}${record && [" · lost: ", LOST_COLUMN.render(record)]}
     <//>
     ${progress}
   </article>

@@ -16,7 +16,7 @@ import {
   getPartitions,
 } from "../commands/runs.js";
 import { Badge, Panel } from "../components/basic.js";
-import { FieldList, renderLink } from "../components/values.js";
+import { FieldList, markUnconfirmedLosses, renderLink } from "../components/values.js";
 import { findRecord, getPresentTimeMs, status } from "../core/cluster.js";
 import { convertTickToTime, formatCount, formatRunSettings } from "../core/format.js";
 import { identity } from "../core/session.js";
@@ -64,7 +64,7 @@ function renderRun(run) {
       ${run.run_type} ${run.is_raw && html`<${Badge} text="raw" severity="notice" />`}
       ${run.deferred_action && html`<${Badge} text="will ${run.deferred_action} when the dump ends" />`}
     </div>
-    <${FieldList} values=${{ elapsed_s: elapsedS, ...timing, lost_ticks: run.lost_ticks }} />
+    <${FieldList} values=${{ elapsed_s: elapsedS, ...timing, lost_ticks: markUnconfirmedLosses(run).lost_ticks }} />
     ${run.comment && html`<p class="muted one-line" title=${run.comment}><bdi>${run.comment}</bdi></p>`}
   `;
 }

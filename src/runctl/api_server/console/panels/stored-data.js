@@ -41,11 +41,8 @@ const renderActions = (file) => html`
   </div>
 `;
 
-/** `filters` has the number of one run or dump, or is empty. */
-const renderMarkAllButtons = (filters = {}) =>
-  Object.entries(filters).map(
-    ([noun, number]) => html`<${CommandButton} command=${buildMarkAllCopiedCommand(noun, number)} />`,
-  );
+const renderMarkAllButton = (files) =>
+  html`<${CommandButton} command=${buildMarkAllCopiedCommand(files)} isDisabled=${!files.length} />`;
 
 const FILE_COLUMNS = [
   { name: "name", width: 3.4, render: renderFile },
@@ -67,7 +64,7 @@ export const Files = (options) => html`
     columns=${FILE_COLUMNS}
     getKey=${(file) => file.name}
     emptyText="No files are archived."
-    actions=${renderMarkAllButtons(options.filters)}
+    renderActions=${options.filters && renderMarkAllButton}
     ...${options}
   />
 `;

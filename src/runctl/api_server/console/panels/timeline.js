@@ -90,16 +90,16 @@ export function Timeline() {
   const runs = getScaledResource("/runs?limit=200").value ?? [];
   const lanes = {
     Runs: runs.map(buildRunEntry).filter((entry) => entry.endMs >= startMs),
-    Failovers: events.value?.map(buildEventEntry) ?? [],
+    Moves: events.value?.map(buildEventEntry) ?? [],
     Gaps: gaps.value?.filter(isNotable).map(buildGapEntry) ?? [],
   };
-  const entries = [...lanes.Failovers, ...lanes.Gaps].sort((left, right) => right.startMs - left.startMs);
+  const entries = [...lanes.Moves, ...lanes.Gaps].sort((left, right) => right.startMs - left.startMs);
   const renderLane = ([label, laneEntries]) =>
     html`<${Lane} label=${label} entries=${laneEntries} startMs=${startMs} windowMs=${windowMs} />`;
   return html`
     <${LoadedList}
       id="timeline"
-      title="Failovers and gaps"
+      title="Moves and gaps"
       resources=${[events, gaps]}
       columns=${COLUMNS}
       pageSize=${10}

@@ -14,7 +14,7 @@ from runctl.api.errors import (
 from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
 from runctl.model.names import parse_slots
-from runctl.sim.bench.chaos.schedule import Action, CompoundFault, OperatorCommand, choose_long_lived_nodes
+from runctl.sim.bench.chaos.schedule import Action, CompoundFault, OperatorCommand, RackFault, choose_long_lived_nodes
 from runctl.sim.bench.experiment import wait_until
 from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.errors import SimulationError
@@ -24,6 +24,7 @@ from runctl.sim.properties.alerts import AcknowledgedAlert
 
 KILL_TIME_FRACTION = 0.9
 STARVED_CPU_PERCENT = 1
+RACK_FAULT_INTERVAL_S = 0.5
 
 
 def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[AcknowledgedAlert]) -> str:
@@ -36,6 +37,10 @@ def perform_action(cluster: SimulatedCluster, action: Action, alerts: list[Ackno
             _inject_fault(cluster, action)
         elif isinstance(action.kind, CompoundFault):
             _stop_control_plane(cluster, action)
+        elif action.kind is RackFault.RESTART_WAVE:
+            _restart_racks(cluster, action)
+        elif isinstance(action.kind, RackFault):
+            _cut_rack_power(cluster, action)
         elif action.kind is OperatorCommand.ALERT:
             alerts.append(_send_alert(cluster))
         else:
@@ -86,6 +91,33 @@ def _stop_control_plane(cluster: SimulatedCluster, action: Action) -> None:
         long_lived_targets = {f"process/{name}" for name in choose_long_lived_nodes(cluster.spec)}
         cluster.inject_fault(method, *set(targets) - long_lived_targets)
     time.sleep(action.duration_s * (1 - KILL_TIME_FRACTION))
+
+
+def _cut_rack_power(cluster: SimulatedCluster, action: Action) -> None:
+    """The controllers and etcd members of a rack that returns are not paused again."""
+    targets = [f"rack/{rack}" for rack in action.target.removeprefix("racks/").split(",")]
+    control_targets = list_process_targets(cluster.spec, NodeKind.CONTROLLER, NodeKind.ETCD)
+    end_time = cluster.inject_fault(FaultKind.PAUSE, *control_targets, duration_s=action.duration_s) + action.duration_s
+    for index, target in enumerate(targets):
+        time.sleep(RACK_FAULT_INTERVAL_S)
+        remaining_s = max(RACK_FAULT_INTERVAL_S, end_time - time.monotonic())
+        if action.kind is RackFault.POWER_CYCLES:
+            remaining_s /= len(targets) - index
+        cluster.inject_fault(FaultKind.POWER_LOSS, target, duration_s=remaining_s)
+        if action.kind is RackFault.POWER_CYCLES or target == targets[-1]:
+            time.sleep(remaining_s)
+
+
+def _restart_racks(cluster: SimulatedCluster, action: Action) -> None:
+    """The kills take the first half of the outage, so the second shows whether every slot has resumed."""
+    spec, racks = cluster.spec, action.target.removeprefix("racks/").split(",")
+    control_targets = list_process_targets(spec, NodeKind.CONTROLLER, NodeKind.ETCD)
+    end_time = cluster.inject_fault(FaultKind.PAUSE, *control_targets, duration_s=action.duration_s) + action.duration_s
+    nodes = [*spec.list_nodes(NodeKind.READOUT), *spec.list_nodes(NodeKind.STORAGE)]
+    for rack in racks:
+        cluster.inject_fault(FaultKind.KILL, *(f"process/{node.name}" for node in nodes if node.server.rack == rack))
+        time.sleep(action.duration_s / 2 / len(racks))
+    time.sleep(max(0.0, end_time - time.monotonic()))
 
 
 def _send_alert(cluster: SimulatedCluster) -> AcknowledgedAlert:

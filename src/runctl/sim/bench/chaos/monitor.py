@@ -63,21 +63,36 @@ class Execution:
     refusal: str = ""
     is_repaired: bool = False
 
-    def explains_loss(self, gap: GapInfo, spec: ClusterSpec, to_monotonic_time: Callable[[int], float]) -> bool:
+    def explains_loss(
+        self,
+        gap: GapInfo,
+        spec: ClusterSpec,
+        to_monotonic_time: Callable[[int], float],
+        executions: Sequence["Execution"] = (),
+    ) -> bool:
         """A halted front-end loses its ring, and produces nothing until it has booted. A link loses whole fragments."""
-        action = self.action
+        action, reasons = self.action, [GapReason.FRONTEND_DOWN]
         if action.kind in HALTING_KINDS:
             before_s, after_s = spec.ring_depth_s, MAX_FRONTEND_BOOT_S
+            # While a witness is silent too, the writers cannot tell the front-end's silence from a partition.
+            if any(other._affects_readout(spec, self.start_time, self.end_time + after_s) for other in executions):
+                reasons.append(GapReason.CAUSE_UNKNOWN)
         elif action.kind is FaultKind.FRONTEND_LINK_DOWN and gap.slot in action.options["slots"]:
             before_s, after_s = to_seconds(spec.grid_ticks), to_seconds(spec.grid_ticks) + LINK_CHANGE_DELAY_S
         else:
             return False
         return (
-            gap.reason is GapReason.FRONTEND_DOWN
+            gap.reason in reasons
             and action.target == f"module/{spec.slots_by_id[gap.slot].module}"
             and to_monotonic_time(gap.start_tick) > self.start_time - before_s
             and to_monotonic_time(gap.end_tick) < self.end_time + after_s
         )
+
+    def _affects_readout(self, spec: ClusterSpec, start_time: float, end_time: float) -> bool:
+        """Return whether the action can have made a readout process unavailable between the two times."""
+        kinds = {spec.nodes_by_name[name].kind for name in self.action.impact.unavailable_nodes}
+        is_concurrent = self.start_time < end_time and start_time < self.end_time + MAX_MOVE_DELAY_S
+        return is_concurrent and NodeKind.READOUT in kinds
 
     def explains_move(self, move: ObservedMove, spec: ClusterSpec, executions: Sequence["Execution"] = ()) -> bool:
         """No failure of a standby, of storage, of a front-end or of the control plane may move a slot.
@@ -162,6 +177,7 @@ class RecoveryMonitor:
                 frozenset(names & self._cluster.spec.nodes_by_name.keys()),
                 affects_frontend=f"slots_{CaptureState.FRONTEND_UNREACHABLE}" in condition_keys,
                 stops_control=not (has_all_controllers and status.is_store_available),
+                needs_rebalance=status.tolerated_rack_loss_count != 2,
             )
             if "slots_unprotected" not in condition_keys and all(map(self._has_standby_rack, slots)):
                 self._protected_time = start_time

@@ -3,10 +3,12 @@
 import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence, Set
+from pathlib import Path
 from typing import NamedTuple
 
 import psutil
 
+from runctl.etcd_supervisor.process import DATA_DIRECTORY, EtcdSettings
 from runctl.model.identifiers import NodeKind
 from runctl.sim.bench.chaos.descriptors import list_unpooled_files
 from runctl.sim.cluster import SimulatedCluster
@@ -18,6 +20,8 @@ MIN_SAMPLE_COUNT = 8
 # These cover a standby that becomes active, and the buffers of a dump.
 MAX_MEMORY_GROWTH_BYTES = 64 * 2**20
 MAX_OPEN_FILE_GROWTH = 32
+# etcd keeps 5,000 Raft entries behind its latest snapshot. Its memory grows until it has received this many.
+MAX_RETAINED_ENTRY_COUNT = 5000 + EtcdSettings.snapshot_entry_count
 
 
 class Usage(NamedTuple):
@@ -46,10 +50,18 @@ class Trend(NamedTuple):
         return self.memory_growth_bytes <= MAX_MEMORY_GROWTH_BYTES and self.open_file_growth <= MAX_OPEN_FILE_GROWTH
 
 
+def read_snapshot_index(data_directory: Path) -> int:
+    """Return the Raft index of an etcd member's latest snapshot, whose file is named TERM-INDEX.snap."""
+    return max((int(path.stem.partition("-")[2], 16) for path in data_directory.glob("member/snap/*.snap")), default=0)
+
+
 class ResourceSampler:
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
         self.samples: defaultdict[SimulatedProcess, list[Usage]] = defaultdict(list)
+        # For each etcd process: the number of samples that precede the plateau of its memory.
+        self.warm_up_counts: Counter[SimulatedProcess] = Counter()
+        self._first_snapshot_indexes: dict[SimulatedProcess, int] = {}
         self._files: dict[SimulatedProcess, Counter[str]] = {}
 
     def sample_processes(self) -> None:
@@ -67,6 +79,12 @@ class ResourceSampler:
                     # A process that is exiting has released both.
                     if all(usage):
                         self.samples[entry].append(usage)
+                        if entry.kind == NodeKind.ETCD and not self._has_reached_plateau(entry):
+                            self.warm_up_counts[entry] = len(self.samples[entry])
+
+    def _has_reached_plateau(self, member: SimulatedProcess) -> bool:
+        index = read_snapshot_index(self._cluster.get_node_directory(member.name) / DATA_DIRECTORY)
+        return index - self._first_snapshot_indexes.setdefault(member, index) >= MAX_RETAINED_ENTRY_COUNT
 
     def complete_samples(self, names: Set[str]) -> None:
         """A short schedule can end before the processes with these `names` have enough samples for a trend."""
@@ -76,13 +94,27 @@ class ResourceSampler:
             self.sample_processes()
 
 
-def iterate_trends(samples: Mapping[SimulatedProcess, Sequence[Usage]]) -> Iterator[Trend]:
+def _find_quarter_minima(usages: Sequence[Usage]) -> list[Usage]:
+    quarter_size = len(usages) // 4
+    quarters = usages[quarter_size : 2 * quarter_size], usages[-quarter_size:]
+    return [Usage(*map(min, zip(*quarter, strict=True))) for quarter in quarters]
+
+
+def iterate_trends(
+    samples: Mapping[SimulatedProcess, Sequence[Usage]], warm_up_counts: Mapping[SimulatedProcess, int] = {}
+) -> Iterator[Trend]:
+    """Memory is judged only in the samples after a process's warm-up, and open files in all."""
     min_count = max(MIN_SAMPLE_COUNT, LONG_LIVED_FRACTION * max(map(len, samples.values()), default=0))
     for process, usages in samples.items():
         if len(usages) >= min_count:
-            quarter_size = len(usages) // 4
-            quarters = usages[quarter_size : 2 * quarter_size], usages[-quarter_size:]
-            yield Trend(process, *(Usage(*map(min, zip(*quarter, strict=True))) for quarter in quarters))
+            initial, final = _find_quarter_minima(usages)
+            settled = usages[warm_up_counts.get(process, 0) :]
+            first, last = _find_quarter_minima(settled) if len(settled) >= MIN_SAMPLE_COUNT else (final, final)
+            yield Trend(
+                process,
+                initial._replace(resident_bytes=first.resident_bytes),
+                final._replace(resident_bytes=last.resident_bytes),
+            )
 
 
 def summarize_trends(trends: Sequence[Trend]) -> dict[str, dict[str, int]]:

@@ -44,7 +44,17 @@ class CompoundFault(StrEnum):
     GROUP_OUTAGE = "group-outage"
 
 
-ActionKind = FaultKind | CompoundFault | OperatorCommand
+class RackFault(StrEnum):
+    """Several racks fail while the control plane is paused. The cluster must survive any two racks."""
+
+    TWO_RACK_OUTAGE = "two-rack-outage"
+    # Each of three racks loses power just after the previous one has it again.
+    POWER_CYCLES = "power-cycles"
+    # The writers and storage nodes of four racks are killed, one rack after the other.
+    RESTART_WAVE = "restart-wave"
+
+
+ActionKind = FaultKind | CompoundFault | RackFault | OperatorCommand
 
 # The shortest faults end before they are detected, or during the failover.
 DURATION_RANGES_S = ((0.1, 0.8), (0.8, 3.0), (0.8, 3.0), (3.0, 6.0))
@@ -57,6 +67,7 @@ FRONTEND_HEADROOM_FRACTION = 0.4
 LEADER_TARGET_FRACTION = 0.3
 SLOW_RATE_FRACTIONS = (0.05, 0.25, 0.5)
 MAX_DRAW_COUNT = 10
+RACK_COUNTS = {RackFault.TWO_RACK_OUTAGE: 2, RackFault.POWER_CYCLES: 3, RackFault.RESTART_WAVE: 4}
 # A clock that jumps within the ring or beyond it, stops, drifts or races.
 FRONTEND_CLOCK_OPTIONS = (
     *(FaultOptions(offset_s=offset_s) for offset_s in (-86400, -30, -2, 2, 30, 86400)),
@@ -69,6 +80,7 @@ _REPLACING_KINDS = (FaultKind.WIPE_DISK, FaultKind.ROLLBACK_DISK)
 RESTARTING_KINDS = (
     *HALTING_KINDS,
     *_REPLACING_KINDS,
+    *RackFault,
     FaultKind.FAILING_DISK,
     FaultKind.FULL_DISK,
     OperatorCommand.RESTART_PROCESS,
@@ -79,7 +91,8 @@ RESTARTING_KINDS = (
 @dataclass(frozen=True, eq=False)
 class Action:
     kind: ActionKind
-    # As for `sim fault`, "slots/N,N,...", or for a control outage "FAULT_KIND/ROLE,ROLE" or "FAULT_KIND/NODE,NODE".
+    # As for `sim fault`, "slots/N,N,...", "racks/RACK,RACK,...", or for a control outage "FAULT_KIND/ROLE,ROLE" or
+    # "FAULT_KIND/NODE,NODE".
     target: str
     impact: Impact = field(default_factory=Impact)
     duration_s: float = 0.0
@@ -116,9 +129,13 @@ class Scheduler:
         """Return None if the design tolerates no pending kind of action in addition to `current`."""
         if len(set(self._pending_kinds)) <= len(self._kinds) // 4:
             self._pending_kinds += self._generator.sample(self._kinds, len(self._kinds))
+        if isinstance(kind := self._pending_kinds[0], RackFault):
+            return self._draw_rack_fault(kind, current)
         # Once a control outage is next, the other actions keep to its limits, or else it would never be allowed.
         reserved = combine_impacts(current, Impact(stops_control=isinstance(self._pending_kinds[0], CompoundFault)))
         for kind in dict.fromkeys(self._pending_kinds):
+            if isinstance(kind, RackFault):
+                continue
             if current.stops_control and not (isinstance(kind, FaultKind) or kind is OperatorCommand.ALERT):
                 continue
             # The scope is fixed first, or else the retries would favor small targets.
@@ -130,6 +147,21 @@ class Scheduler:
                     self._pending_kinds.remove(kind)
                     return action
         return None
+
+    def _draw_rack_fault(self, kind: RackFault, current: Impact) -> Action | None:
+        """It takes all the redundancy, so it waits for the other actions. A cluster that lacks some is rebalanced."""
+        if current not in (Impact(), Impact(needs_rebalance=True)):
+            return None
+        self._pending_kinds.remove(kind)
+        if current.needs_rebalance:
+            return self._build_action(OperatorCommand.REBALANCE, "all")
+        spec = self._spec
+        racks = {node.server.rack for node in spec.list_nodes(NodeKind.READOUT)}
+        racks -= {spec.nodes_by_name[name].server.rack for name in self.long_lived_nodes}
+        selected = self._generator.sample(sorted(racks), min(len(racks), RACK_COUNTS[kind]))
+        names = frozenset(node.name for rack in selected for node in _list_target_nodes(spec, f"rack/{rack}"))
+        impact = Impact(names, stops_control=True, halted_nodes=names)
+        return Action(kind, f"racks/{','.join(selected)}", impact, 2 * spec.ring_depth_s)
 
     def _is_allowed(self, action: Action, current: Impact) -> bool:
         if action.kind in RESTARTING_KINDS and action.impact.unavailable_nodes & self.long_lived_nodes:
@@ -265,6 +297,8 @@ def _list_scopes(kind: ActionKind) -> tuple[str, ...]:
             return ("process",)
         case FaultKind():
             return ("process", "process", "server", "rack")
+        case RackFault():
+            return ("racks",)
         case CompoundFault.CONTROL_OUTAGE:
             return ("control",)
         case CompoundFault.GROUP_OUTAGE:

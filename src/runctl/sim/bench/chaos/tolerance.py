@@ -24,6 +24,8 @@ class Impact:
     unreplaced_nodes: frozenset[str] = frozenset()
     # Their servers are down, so only a change of their disks' contents has any effect on them.
     halted_nodes: frozenset[str] = frozenset()
+    # Status says that the cluster would not survive two racks.
+    needs_rebalance: bool = False
 
 
 def combine_impacts(*impacts: Impact) -> Impact:
@@ -34,6 +36,7 @@ def combine_impacts(*impacts: Impact) -> Impact:
         any(impact.stops_control for impact in impacts),
         frozenset(name for impact in impacts for name in impact.unreplaced_nodes),
         frozenset(name for impact in impacts for name in impact.halted_nodes),
+        any(impact.needs_rebalance for impact in impacts),
     )
 
 
@@ -51,7 +54,7 @@ def iterate_exceeded_limits(spec: ClusterSpec, current: Impact, added: Impact) -
     # Consecutive outages of a front-end could add up to more than its ring holds.
     if current.affects_frontend and added.affects_frontend:
         yield "ring depth"
-    # The standbys and spare storage nodes that were leased in advance cover one rack.
+    # The standbys and spare storage nodes that were leased in advance cover one rack in every cluster.
     if (
         total.stops_control
         and (added.stops_control or _list_failed_racks(spec, added))

@@ -8,34 +8,37 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from itertools import cycle, islice
 from typing import Any
 
 from runctl.api.schemas.runs import GapInfo
+from runctl.api.schemas.trigger_records import MissingRange
 from runctl.model.gaps import GapReason
+from runctl.model.identifiers import SlotId, Stream
 from runctl.sim.audit.cluster import audit_cluster
 from runctl.sim.bench.chaos import replies
 from runctl.sim.bench.chaos.actions import perform_action
 from runctl.sim.bench.chaos.monitor import Execution, RecoveryMonitor, format_time
 from runctl.sim.bench.chaos.resources import ResourceSampler, iterate_trends, summarize_trends
-from runctl.sim.bench.chaos.schedule import Action, ActionKind, CompoundFault, OperatorCommand, Scheduler
-from runctl.sim.bench.experiment import MAX_LOG_LINE_COUNT, Experiment, start_experiment, wait_until
+from runctl.sim.bench.chaos.schedule import Action, ActionKind, CompoundFault, OperatorCommand, RackFault, Scheduler
+from runctl.sim.bench.chaos.triggers import TriggerSenders
+from runctl.sim.bench.experiment import Experiment, start_experiment, wait_until
 from runctl.sim.bench.pollers import StatusPollers
-from runctl.sim.bench.saves import Extremes
-from runctl.sim.bench.trial import Metrics, TrialSettings, describe_trial
-from runctl.sim.diagnostics import save_logs
-from runctl.sim.faults import NETWORK_KINDS, FaultKind
-from runctl.sim.linearizability.checker import check_history
-from runctl.sim.linearizability.history import Command, History
-from runctl.sim.linearizability.workload import RacingClients
-from runctl.sim.promises import (
+from runctl.sim.bench.promises import (
     RESUME_BOUND_S,
     collect_evidence,
     finish_captures,
     iterate_capture_violations,
     list_losses,
 )
+from runctl.sim.bench.saves import Extremes
+from runctl.sim.bench.trial import Metrics, TrialSettings, describe_trial
+from runctl.sim.diagnostics import save_evidence
+from runctl.sim.faults import NETWORK_KINDS, FaultKind
+from runctl.sim.linearizability.checker import check_history
+from runctl.sim.linearizability.history import Command, History
+from runctl.sim.linearizability.workload import RacingClients
 from runctl.sim.properties.alerts import AcknowledgedAlert, iterate_alert_violations
 from runctl.sim.properties.evidence import CaptureEvidence
 from runctl.sim.properties.headroom import check_ring_headroom, compute_min_headroom
@@ -65,6 +68,8 @@ REOPENING_COMMANDS = ((Command.STOP, Command.START), (Command.PAUSE, Command.RES
 REOPENING_TIMEOUT_S = 1.5
 # For the disk space check: the data captured per fault, dumps included, as seconds of a run.
 RUN_DURATION_PER_FAULT_S = 8.0
+# In faults. One RackFault takes as long as 30 others, so it would dominate a shorter trial.
+MIN_RACK_FAULT_TRIAL_LENGTH = 60
 MAX_THREAD_COUNT = 64
 MAX_LISTED_VIOLATION_COUNT = 10
 
@@ -81,6 +86,8 @@ class ChaosTrial:
         kinds = [
             kind for kind in kinds if cluster.has_private_network or kind not in (*NETWORK_KINDS, FaultKind.SLOW_LINK)
         ]
+        if settings.fault_count >= MIN_RACK_FAULT_TRIAL_LENGTH and experiment.wait_for_two_rack_tolerance():
+            kinds += RackFault
         self._scheduler = self.scheduler_type(cluster.spec, settings.generator, kinds)
         self._monitor = RecoveryMonitor(cluster)
         self._sampler = ResourceSampler(cluster)
@@ -103,20 +110,25 @@ class ChaosTrial:
             mean_interval_s=MEAN_COMMAND_INTERVAL_S,
             weights=self.command_weights,
         )
-        with clients, StatusPollers(cluster.client.settings, STATUS_CLIENT_COUNT) as pollers:
+        seed = self._settings.generator.getrandbits(32) if cluster.spec.trigger_types else None
+        senders = None if seed is None else TriggerSenders(self._experiment, seed)
+        with clients, StatusPollers(cluster.client.settings, STATUS_CLIENT_COUNT) as pollers, senders or nullcontext():
             wait_until(cluster.client.list_runs, "a racing client has started a run")
             self._run_schedule()
         schedule_metrics = self._describe_schedule()
         self._settings.report_progress("  Waiting for the repairs, and checking the promises.")
         cluster.wait_until_healthy()
         finish_captures(cluster)
+        trigger_metrics = (
+            senders.check_promise(self._is_trigger_loss_expected, MAX_LISTED_VIOLATION_COUNT) if senders else {}
+        )
         history = clients.collect_history()
         # `verify` reads every copy, so it also reveals the damage that no scrub has reached yet.
         violations = [*check_history(history), *iterate_capture_violations(cluster)]
         wait_until(self._monitor.check_repairs, "every damaged copy is repaired")
         audit, losses = audit_cluster(cluster), list_losses(cluster)
         violations += self._list_unexpected_losses(losses)[:MAX_LISTED_VIOLATION_COUNT]
-        frontend_down_ticks = audit.lost_ticks_by_reason.get(GapReason.FRONTEND_DOWN, 0)
+        frontend_down_ticks = audit.frontend_lost_ticks
         if audit.pending_ticks:
             violations.append(f"the audit found pending_ticks={audit.pending_ticks}")
         evidence = collect_evidence(cluster, losses)
@@ -130,14 +142,15 @@ class ChaosTrial:
         reply_metrics = self._check_replies(evidence, pollers, history)
         # This feeds the meter of `duplicate_fraction`.
         list(self._experiment.read_new_saves())
-        trends = list(iterate_trends(self._sampler.samples))
+        trends = list(iterate_trends(self._sampler.samples, self._sampler.warm_up_counts))
         violations += [
             f"{trend.process.name} grew from {trend.initial} to {trend.final}" for trend in trends if not trend.is_flat
         ]
         return describe_trial(self._experiment, extremes, pollers, audit) | {
             **schedule_metrics,
             **reply_metrics,
-            "violations": violations + reply_metrics["violations"],
+            **trigger_metrics,
+            "violations": violations + reply_metrics["violations"] + trigger_metrics.get("violations", []),
             "lost_ticks": str(audit.lost_ticks - frontend_down_ticks),
             "healthy_moves": len(healthy_moves),
             "move_count": len(self._monitor.moves),
@@ -253,8 +266,16 @@ class ChaosTrial:
 
     def _list_unexpected_losses(self, losses: Sequence[GapInfo]) -> list[str]:
         faults, spec, to_time = self._list_faults(), self._cluster.spec, self._experiment.clock.to_monotonic_time
-        unexpected = (gap for gap in losses if not any(fault.explains_loss(gap, spec, to_time) for fault in faults))
+        executions = self._monitor.executions
+        unexpected = (
+            gap for gap in losses if not any(fault.explains_loss(gap, spec, to_time, executions) for fault in faults)
+        )
         return [f"unexpected loss: {gap}" for gap in unexpected]
+
+    def _is_trigger_loss_expected(self, slot: SlotId, missing: MissingRange) -> bool:
+        """An exclusion can begin between a trigger's acceptance and its cut."""
+        gap = GapInfo(**missing.model_dump(), slot=slot, stream=Stream.TRIGGERED, is_open=False)
+        return missing.reason is GapReason.EXCLUDED or not self._list_unexpected_losses([gap])
 
     def _list_healthy_moves(self) -> list[str]:
         executions = self._monitor.executions
@@ -301,6 +322,6 @@ def run_chaos_trial(settings: TrialSettings, trial_type: type[ChaosTrial]) -> Me
     with start_experiment(settings.config, settings.parent_directory, run_duration_s=run_duration_s) as experiment:
         metrics = trial_type(experiment, settings).run()
         if metrics["violations"] or not metrics["audit_ok"] or int(metrics["lost_ticks"]):
-            metrics["log_path"] = str(save_logs(experiment.cluster, MAX_LOG_LINE_COUNT))
+            metrics["log_path"] = str(save_evidence(experiment.cluster))
             settings.report_progress(f"  The trial failed. The logs are in {metrics['log_path']}.")
         return metrics

@@ -1,29 +1,0 @@
-# A resumed writer adopted a wrong front-end clock
-
-**Found by** an independent tester of [the resumption of leases](bug-restarted-writers-wait-for-slots.md), which caused it. No release has it.
-
-**Symptom.** With the control plane paused, a front-end jumped an hour ahead, and a readout process that read only that front-end restarted.
-The five slots for which it was owner or standby saved nothing afterwards, also under new owners. Their `frontend_down` gaps ended an hour in the future.
-
-In the opposite case, the front-end was right and the wall clocks had stepped back. In the simulation, resumed writers whose rings had overrun then saved nothing until their clocks were confirmed.
-
-**Cause.** A restarted process got the time only from a controller. Without one it took its front-end's, and applied the rule of a controller's cold start:
-a clock that is ahead of the wall clock is confirmed after 30 s. But a controller's first clock is the result of a vote. The writer's losses then spread to its peers,
-and the controller committed them without a look at its own clock.
-
-**Fix.**
-
-- A readout process without a reference also asks its peers. A peer answers only with a confirmed clock that derives from a controller's.
-- The cache has the cluster clock's offset from the monotonic clock, for when all peers have restarted too. A front-end that agrees with it is confirmed at once.
-  If the wall clock agrees with it instead, the front-end is never confirmed. The offset never sets the clock, so it needs no boot ID: after a reboot nothing agrees with it.
-- With neither source, the process waits for as long as the lead, without the limit of 30 s.
-- A controller that has a clock commits a reported loss only up to that clock. This alone would not have saved the data, because the writers skip the ticks that they hold for lost.
-
-**Test.** `tests/simulation/test_resumed_writer_clock.py`, and `test_readout_without_a_reference_confirms_a_lead_by_its_cache_or_after_that_lead`.
-
-**Cost.** One more write of the cache after a start, and after each 0.25 s of drift. If a writer's server has rebooted with a wall clock that is over 30 s behind,
-and no controller or peer has the time, the writer cannot resume after an overrun for as long as that error instead of for 30 s. A front-end that stays wrong for longer than its lead is still confirmed there.
-
-**Open.** That writer then saves ticks in the future, and nothing until the true time has reached them. `test_resumed_writer_without_a_reference_saves_once_its_frontend_has_recovered` is
-expected to fail, and passes with a cached offset or a shorter fault. The writer has only the front-end's clock and the wall clock, and cannot tell which is wrong. If it never confirmed the
-front-end's, a wrong wall clock would stop it after an overrun until a controller returns.

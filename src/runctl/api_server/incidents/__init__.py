@@ -1,0 +1,1 @@
+"""Joins the histories of writers and agents into incidents, for `runctl explain`."""

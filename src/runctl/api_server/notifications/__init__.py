@@ -1,0 +1,1 @@
+"""What API servers tell the webhooks: dumps and outages, since neither can wait for a controller."""

@@ -1,0 +1,1 @@
+"""Finds the ticks of a cell that are due for the archive."""

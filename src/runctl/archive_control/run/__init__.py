@@ -1,0 +1,1 @@
+"""Keeps the catalogue of archive files, and gives the archivers their tasks."""

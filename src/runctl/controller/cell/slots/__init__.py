@@ -1,1 +1,0 @@
-"""Gives each slot an owner, and follows its log."""

@@ -1,1 +1,0 @@
-"""Repairs the committed extents on the storage nodes, and reports on their disks."""

@@ -1,1 +1,0 @@
-"""Copies saved data to the surface."""

@@ -1,1 +1,0 @@
-"""Drains, rolling restarts and rolling reboots."""

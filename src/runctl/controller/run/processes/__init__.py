@@ -1,1 +1,0 @@
-"""Places the declared processes, and takes them through run transitions."""

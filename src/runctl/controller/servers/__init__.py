@@ -1,1 +1,0 @@
-"""Detects the failures of servers, and drains and restarts them."""

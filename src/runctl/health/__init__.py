@@ -1,0 +1,1 @@
+"""Turns what the controllers observe into conditions, alarms and live time."""

@@ -1,0 +1,1 @@
+"""The conditions of a cell's slots, clocks and capacity."""

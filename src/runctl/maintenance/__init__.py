@@ -1,0 +1,1 @@
+"""Takes servers and disks out of service without a loss."""

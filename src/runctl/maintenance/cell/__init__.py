@@ -1,0 +1,1 @@
+"""What a cell would have left without some of its servers."""

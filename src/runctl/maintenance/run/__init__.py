@@ -1,0 +1,1 @@
+"""Drains, rolling restarts, rolling reboots and `declare-lost`."""

@@ -1,0 +1,1 @@
+"""Places the declared processes, and takes them through rollouts and run transitions."""

@@ -1,0 +1,1 @@
+"""Detects the failures of servers and their daemons."""

@@ -1,0 +1,1 @@
+"""Restores a cell's leases, logs and losses."""

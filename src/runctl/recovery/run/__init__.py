@@ -1,0 +1,1 @@
+"""Restores the configuration, runs, dumps, command results and rollouts."""

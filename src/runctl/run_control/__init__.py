@@ -1,0 +1,1 @@
+"""Finishes the transitions of runs, records alerts, and closes runs and dumps."""

@@ -1,0 +1,1 @@
+"""Fences retired leases, and commits the logs."""

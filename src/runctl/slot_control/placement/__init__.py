@@ -1,0 +1,1 @@
+"""Gives each slot its writers, and each lease its nodeset."""

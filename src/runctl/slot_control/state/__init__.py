@@ -1,0 +1,1 @@
+"""What a cell's controller knows of its slots: their records, requests and reported progress."""
