@@ -37,7 +37,7 @@ from runctl.storage.hardware import DataLinkMonitor, watch_directory
 from runctl.storage.lease_keeper import LeaseKeeper
 from runctl.storage.log_format import LOG_DIRECTORY_NAME
 from runctl.storage.refill import DiskRefiller
-from runctl.storage.scrub import run_scrub
+from runctl.storage.scrub import retry_failed_reads, run_scrub
 from runctl.storage.service import StorageService
 from runctl.storage.space import SpaceAccount
 from runctl.transport.connection import Connection, Router
@@ -104,6 +104,7 @@ class StorageDaemon:
                 group.create_task(self._poll_settings())
                 group.create_task(self._maintain_files())
                 group.create_task(run_scrub(service.log, derive_scrub_read_interval(context.spec)))
+                group.create_task(retry_failed_reads(service.log))
 
     def _build_router(self, copier: RangeCopier) -> Router:
         router, service = Router(tolerates_idle_peers=True), self.service

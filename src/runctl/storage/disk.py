@@ -1,5 +1,6 @@
 """The interface to a storage node's directory. Seeded simulation substitutes its own."""
 
+import errno
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
@@ -21,6 +22,11 @@ class NoSpaceError(Exception):
 
 class DiskFailedError(Exception):
     """A write or a sync failed. The disk must not be written again."""
+
+
+def is_resource_shortage(error: OSError) -> bool:
+    """Return whether the process lacked descriptors or memory, which says nothing about the file."""
+    return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 class DiskSpan(NamedTuple):

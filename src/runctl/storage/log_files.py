@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from runctl.model.checksums import compute_crc32c
+from runctl.node.signals import Signal
 from runctl.storage.disk import Disk, DiskSpan, NoSpaceError
 from runctl.storage.file_index import HEADER, INDEX_SUFFIX, ChunkSequence, FileIndex, parse_summary, parse_tables_offset
 from runctl.storage.log_format import (
@@ -44,6 +45,9 @@ class LogFiles:
         self._dump_streams = dump_streams
         self.index = NodeIndex()
         self.files: dict[int, FileIndex] = {}
+        # The files in which a read has failed. The scrub soon reads their damaged ticks again.
+        self.unreadable_file_numbers: set[int] = set()
+        self.read_failed = Signal()
         self.written_bytes = 0
         # The disk had no files at the start, not even those that every start allocates.
         self.was_empty = False

@@ -9,7 +9,7 @@ from runctl.model.chunks import Blob, Chunk, clip_chunk
 from runctl.model.decisions import strip_cut_payloads
 from runctl.model.ticks import Tick, TickRange
 from runctl.protocol.storage import ReadLog
-from runctl.storage.disk import DiskSpan
+from runctl.storage.disk import DiskSpan, is_resource_shortage
 from runctl.storage.file_index import ROW, ChunkSequence, Row
 from runctl.storage.log_files import LogFiles
 from runctl.storage.log_format import build_file_name
@@ -42,6 +42,14 @@ def report_damage(log: LogFiles, sequence: ChunkSequence, tick_range: TickRange)
         )
 
 
+def report_read_error(log: LogFiles, sequence: ChunkSequence, tick_range: TickRange, error: OSError) -> None:
+    """The bytes may be intact, so the ticks count as damaged only until a later read of them succeeds."""
+    log.unreadable_file_numbers.add(sequence.file_number)
+    log.read_failed.notify()
+    if not is_resource_shortage(error):
+        report_damage(log, sequence, tick_range)
+
+
 async def read_chunks(log: LogFiles, request: ReadLog) -> list[Chunk]:
     """Return the readable prefix of the requested range."""
     chunks: list[Chunk] = []
@@ -52,6 +60,7 @@ async def read_chunks(log: LogFiles, request: ReadLog) -> list[Chunk]:
         if location is None:
             break
         sequence, end_tick = location.sequence, min(location.end_tick, request.end_tick)
+        sequence_range = sequence.start_tick, sequence.end_tick
         rows: list[Row] = []
         try:
             for row in iterate_rows(await log.read_table(sequence), position):
@@ -61,17 +70,17 @@ async def read_chunks(log: LogFiles, request: ReadLog) -> list[Chunk]:
                     break
             spans = [DiskSpan(row.offset, row.size) for row in rows]
             payloads = await log.disk.read_spans(build_file_name(sequence.file_number), spans, bypass_cache=False)
-        except OSError:
+        except OSError as error:
+            if sequence.file_number in log.files:
+                failed_range = (rows[0].start_tick, rows[-1].end_tick) if rows else sequence_range
+                report_read_error(log, sequence, failed_range, error)
+                break
             payloads = []
         if not payloads and sequence.file_number not in log.files:
             # The file was trimmed during the read.
             continue
         if not payloads:
-            report_damage(
-                log,
-                sequence,
-                (rows[0].start_tick, rows[-1].end_tick) if rows else (sequence.start_tick, sequence.end_tick),
-            )
+            report_damage(log, sequence, sequence_range)
             break
         for row, payload in zip(rows, payloads, strict=True):
             if not is_row_intact(row, payload):

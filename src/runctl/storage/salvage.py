@@ -1,6 +1,6 @@
 """Reads a file around its bad sectors."""
 
-from runctl.storage.disk import BLOCK_SIZE, Disk, DiskSpan, round_up_to_block
+from runctl.storage.disk import BLOCK_SIZE, Disk, DiskSpan, is_resource_shortage, round_up_to_block
 
 MAX_BAD_BLOCK_COUNT = 16
 
@@ -16,7 +16,9 @@ async def read_around_bad_blocks(disk: Disk, name: str, file_size: int) -> memor
         nonlocal bad_size
         try:
             return await disk.read_spans(name, [DiskSpan(offset, size)], bypass_cache=True)
-        except OSError:
+        except OSError as error:
+            if is_resource_shortage(error):
+                raise
             if size <= BLOCK_SIZE:
                 bad_size += size
                 if bad_size == file_size or bad_size > MAX_BAD_BLOCK_COUNT * BLOCK_SIZE:
