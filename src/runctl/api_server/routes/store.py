@@ -1,9 +1,8 @@
 """The etcd members, backups, and the operator's override of a blocked cold start."""
 
 import asyncio
-import contextlib
 
-from fastapi import APIRouter, Response
+from fastapi import APIRouter, Request, Response
 
 from runctl.api.errors import BadInputError, CommandRefusedError, NotFoundError, OutcomeUnknownError, TooLargeError
 from runctl.api.schemas.store import MAX_RESTORED_BYTES, RecoverStoreRequest, RestoreRequest, RestoreResult, StoreMember
@@ -12,6 +11,7 @@ from runctl.api_server.checkpoint_handover import plan_restore_alarms
 from runctl.api_server.commands import MAX_ATTEMPT_COUNT, SLOW_COMMAND_TIMEOUT_S
 from runctl.api_server.context import ApiContext, Context
 from runctl.api_server.generation_conflicts import plan_renumbering
+from runctl.api_server.peer_token_check import confirm_token_with_peers
 from runctl.api_server.store_guard import StoreGuard
 from runctl.api_server.store_restore import decode_restored_values, plan_restore
 from runctl.api_server.token_registry import TokenRegistry
@@ -47,10 +47,14 @@ async def list_store_members(context: Context, _: Viewer) -> list[StoreMember]:
 
 
 @router.post("/store/recover")
-async def recover_store(context: Context, principal: Expert, request: RecoverStoreRequest) -> list[StoreMember]:
+async def recover_store(
+    context: Context, principal: Expert, request: RecoverStoreRequest, http_request: Request
+) -> list[StoreMember]:
     """Let a cold start or a recovery go on without servers that will not return."""
-    with contextlib.suppress(StoreUnavailableError):
+    try:
         await context.get_service(TokenRegistry).confirm_principal(principal)
+    except StoreUnavailableError:
+        await confirm_token_with_peers(context, http_request.headers["authorization"])
     servers = {server.name: server for server in list_member_servers(context.spec)}
     reports = await fetch_member_reports(context.peers, servers.values())
     if any(report.has_leader for report in reports) and await _skip_absent_agents(context, request.absent_servers):
