@@ -4,10 +4,11 @@ import asyncio
 import itertools
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
-from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, closing, suppress
+from contextlib import aclosing, asynccontextmanager, closing, suppress
 from pathlib import Path
 
 from runctl.etcd.addresses import get_client_url, list_member_servers
+from runctl.etcd.discovery import follow_declared_members
 from runctl.etcd.format import FORMAT, FORMAT_VERSION
 from runctl.etcd.monitor import SPARE_PROBE_INTERVAL_S, EtcdMonitor, Route
 from runctl.etcd.requests import (
@@ -329,10 +330,17 @@ class EtcdStore:
                 task.cancel()
 
 
-def open_store(
+@asynccontextmanager
+async def open_store(
     context: NodeContext, spare_probe_interval_s: float = SPARE_PROBE_INTERVAL_S
-) -> AbstractAsyncContextManager[EtcdStore]:
-    return connect_store(context.spec, context.credentials_directory, spare_probe_interval_s)
+) -> AsyncIterator[EtcdStore]:
+    async with connect_store(context.spec, context.credentials_directory, spare_probe_interval_s) as store:
+        task = asyncio.create_task(follow_declared_members(context, store.monitor))
+        try:
+            yield store
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
 
 
 @asynccontextmanager
