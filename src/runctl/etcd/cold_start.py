@@ -7,6 +7,9 @@ disk that may be older without anyone knowing, are fewer than a majority, or unt
 member holds every such write, and so does the longest log. Exactly a majority starts, longest log first. An election
 needs all their votes, so Raft elects nobody whose log is shorter. The others then join as learners.
 
+Only a checksum shows that a log is damaged. A member on which etcd merely keeps exiting is left out only if the others
+hold every write that it could hold. Otherwise it tries again, because its disk may be failing only for a while.
+
 A member that has to start without data takes its member ID from the running member with the lowest URL, which can be
 one whose log ends before that ID was assigned. So it waits until the running members agree on the IDs. One that
 disagrees with a longer log stops, keeps its disk, and starts last for as long as that longer log is running.
@@ -75,9 +78,8 @@ def decide_start(
         return Wait("the other members have a leader; waiting to reach it and join as a learner")
 
     cluster_id = _choose_cluster_id(reports)
-    intact = [report for report in reports if cluster_id and report.cluster_id == cluster_id and not report.is_damaged]
-    older_count = min(MAX_OLDER_DISK_COUNT, sum(not report.is_verified for report in intact))
-    is_every_write_present = len(member_servers) - len(intact) + older_count < quorum
+    intact = _list_usable_reports(reports, cluster_id, len(member_servers))
+    is_every_write_present = _is_every_write_present(intact, len(member_servers))
     if len(reports) < quorum or not (is_every_write_present or set(absent) <= set(skipped_servers)):
         return Wait(f"waiting for {', '.join(absent)}, which may hold the only copy of an acknowledged write")
 
@@ -111,6 +113,22 @@ def decide_start(
     if own in intact or (not intact and own.cluster_id is not None):
         return StartFromDisk()
     return StartEmpty(source.server) if source else Wait("waiting for a member that has data to start")
+
+
+def _list_usable_reports(
+    reports: Sequence[MemberReport], cluster_id: int | None, member_count: int
+) -> list[MemberReport]:
+    holders = [report for report in reports if cluster_id and report.cluster_id == cluster_id and not report.is_damaged]
+    working = [report for report in holders if not report.is_failing]
+    if _is_every_write_present(working, member_count):
+        return working
+    longest_position = max((report.position for report in working), default=RaftPosition())
+    return [report for report in holders if not report.is_failing or report.position > longest_position]
+
+
+def _is_every_write_present(reports: Sequence[MemberReport], member_count: int) -> bool:
+    older_count = min(MAX_OLDER_DISK_COUNT, sum(not report.is_verified for report in reports))
+    return member_count - len(reports) + older_count < compute_quorum(member_count)
 
 
 def find_preferred_member(own: MemberReport, others: Sequence[MemberReport]) -> MemberReport | None:

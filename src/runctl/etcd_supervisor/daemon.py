@@ -47,7 +47,7 @@ from runctl.etcd_supervisor.binary import EtcdBinaryError, describe_version_conf
 from runctl.etcd_supervisor.maintenance import Maintenance
 from runctl.etcd_supervisor.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd_supervisor.process import EtcdProcess, EtcdSettings
-from runctl.etcd_supervisor.wal import read_cluster_id, read_log_position, read_member_id
+from runctl.etcd_supervisor.wal import has_corrupt_record, read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.health import format_names
 from runctl.model.spec import NodeSpec, ServerSpec, compute_quorum
@@ -55,6 +55,7 @@ from runctl.node.context import NodeContext
 from runctl.node.peer_specs import fetch_peer_specs
 from runctl.protocol.store_members import GetMemberReport, MemberReport, MemberState, RaftPosition, SkipAbsentMembers
 from runctl.transport.connection import Connection, Router
+from runctl.transport.errors import RefusedError
 from runctl.transport.peers import PeerPool
 
 logger = logging.getLogger(__name__)
@@ -70,7 +71,7 @@ ELECTION_STALL_TIMEOUT_S = 5.0
 ABSENT_LEARNER_TIMEOUT_S = 3.0
 # A learner stops when no voter has had a leader for this long. An election takes under 1 s.
 LEADERLESS_LEARNER_TIMEOUT_S = 2.0
-DAMAGED_FAILURE_COUNT = 3
+FAILING_EXIT_COUNT = 3
 # A leader whose syncs take longer hands over to a member whose disk is this many times faster.
 SLOW_SYNC_LATENCY_S = 0.04
 SLOW_DISK_RATIO = 5
@@ -105,7 +106,7 @@ class EtcdSupervisor:
         self._blocker_time = 0.0
 
     async def run(self) -> None:
-        self._inspect_disk()
+        await self._wait_for_readable_disk()
         router = Router()
         router.add(GetMemberReport, self._get_report)
         router.add(SkipAbsentMembers, self._skip_absent_members)
@@ -131,6 +132,17 @@ class EtcdSupervisor:
                     await self._wait_with_reason(str(error))
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                     await asyncio.to_thread(self._process.resolve_binary)
+
+    async def _wait_for_readable_disk(self) -> None:
+        """Meanwhile the other members take this one for absent. Its log is discarded only if they have a quorum."""
+        while True:
+            try:
+                return self._inspect_disk()
+            except OSError as error:
+                await self._wait_with_reason(f"cannot read the log of etcd: {error}")
+            with suppress(*STORE_ERRORS):
+                await self._read_declared_members()
+                self._discard_data()
 
     async def follow_agents(self) -> None:
         """An agent stops a removed member at once. If the quorum fails just then, only agents know the new members.
@@ -177,7 +189,10 @@ class EtcdSupervisor:
 
     def _get_report(self, connection: Connection, request: GetMemberReport) -> MemberReport:
         self._adopt_members(request.spec_generation, request.member_servers)
-        self._report.cluster_id = read_cluster_id(self._process.data_directory)
+        try:
+            self._report.cluster_id = read_cluster_id(self._process.data_directory)
+        except OSError as error:
+            raise RefusedError(f"cannot read the log of etcd: {error}") from error
         self._report.has_leader = self._server.name in self._store.monitor.get_statuses()
         # Only a rejoin needs the result. A cold start polls for reports, and the check could make them time out.
         is_in_quorum = self._report.state is MemberState.VOTER and self._store.monitor.route
@@ -214,7 +229,8 @@ class EtcdSupervisor:
         report.cluster_id = read_cluster_id(self._process.data_directory)
         report.position = read_log_position(self._process.data_directory)
         report.is_verified &= self._process.is_data_directory_pinned() and report.position.index >= self._commit_index
-        report.is_damaged = self._failure_count >= DAMAGED_FAILURE_COUNT
+        report.is_failing = self._failure_count >= FAILING_EXIT_COUNT
+        report.is_damaged = report.is_failing and has_corrupt_record(self._process.data_directory)
 
     def _is_abandoned(self) -> bool:
         cluster_id = self._report.abandoned_cluster_id
@@ -457,7 +473,7 @@ class EtcdSupervisor:
         """Return when this member's outdated member IDs keep another member from starting without data."""
         while True:
             await asyncio.sleep(PROBE_INTERVAL_S)
-            with suppress(RpcError):
+            with suppress(RpcError, OSError):
                 if not self._store.monitor.route and await self._has_outdated_member_ids():
                     # A member without log entries restarts empty, and then has the IDs of the longer log.
                     self._report.is_deferred = self._report.position.index > 0
@@ -483,13 +499,14 @@ class EtcdSupervisor:
     async def _may_be_elected(self) -> bool:
         # A member that started without data lists itself as a voter, but does not campaign until it has a log.
         has_started_empty = self._report.state is MemberState.STARTING and not self._report.position.index
-        if has_started_empty and not (await asyncio.to_thread(read_log_position, self._process.data_directory)).index:
-            return False
+        directory = self._process.data_directory
         try:
+            if has_started_empty and not (await asyncio.to_thread(read_log_position, directory)).index:
+                return False
             members = await self._store.rpc.list_peer_members(get_peer_url(self._server), DEFAULT_TIMEOUT_S)
-        except RpcError:
+            own_id = read_member_id(directory)
+        except (RpcError, OSError):
             return True
-        own_id = read_member_id(self._process.data_directory)
         voters, declared_urls = [member for member in members if not member.is_learner], self._get_declared_peer_urls()
         # An old disk can list voters that have since been replaced, and no supervisor starts those again.
         declared_count = sum(member.peer_urls[0] in declared_urls.values() for member in voters)
@@ -498,11 +515,14 @@ class EtcdSupervisor:
     async def _has_outdated_member_ids(self) -> bool:
         others = await self._fetch_other_reports()
         peer_urls = self._get_declared_peer_urls()
-        if any(report.has_leader for report in others) or not any(report.sees_membership_conflict for report in others):
+        has_conflict = any(report.sees_membership_conflict for report in others)
+        # A failing member compares its log with this one's too.
+        is_position_needed = has_conflict or any(report.is_failing for report in others)
+        if any(report.has_leader for report in others) or not is_position_needed:
             return False
         self._report.position = await asyncio.to_thread(read_log_position, self._process.data_directory)
         preferred = find_preferred_member(self._report, others)
-        if preferred is None:
+        if preferred is None or not has_conflict:
             return False
         own_ids = await fetch_member_ids(self._store, get_peer_url(self._server))
         if own_ids == await fetch_member_ids(self._store, peer_urls[preferred.server]):
@@ -534,7 +554,10 @@ class EtcdSupervisor:
     def _is_superseded(self) -> bool:
         if self._report.state is MemberState.VOTER and not self._process.is_data_directory_pinned():
             return True
-        own_id = read_cluster_id(self._process.data_directory)
+        try:
+            own_id = read_cluster_id(self._process.data_directory)
+        except OSError:
+            return False
         cluster_ids = {status.header.cluster_id for status in self._store.monitor.get_statuses().values()}
         return bool(own_id and cluster_ids and str(own_id) not in cluster_ids)
 
@@ -555,7 +578,8 @@ class EtcdSupervisor:
             await self._store.commit(Transaction({}))
         logger.info("the member has caught up to index=%d and votes", status.raft_applied_index)
         self._process.pin_data_directory()
-        self._report.state, self._report.is_verified, self._report.is_damaged = MemberState.VOTER, True, False
+        self._report.state, self._report.is_verified = MemberState.VOTER, True
+        self._report.is_failing = self._report.is_damaged = False
         self._failure_count, self._commit_index = 0, status.raft_index
 
 

@@ -15,7 +15,7 @@ from functools import partial
 from runctl.etcd.addresses import get_client_address, get_client_url, get_peer_address, get_peer_url
 from runctl.etcd.store import MAX_OPERATION_COUNT, MAX_TRANSACTION_BYTES
 from runctl.etcd_supervisor.binary import find_offline_tool, read_etcd_version, resolve_etcd_binary
-from runctl.etcd_supervisor.wal import WAL_DIRECTORY, read_cluster_id
+from runctl.etcd_supervisor.wal import WAL_DIRECTORY, has_log
 from runctl.model.identifiers import Address, format_url
 from runctl.node.context import NodeContext
 from runctl.node.credentials import CA_BUNDLE_FILE, ETCD_IDENTITY_FILE
@@ -68,7 +68,7 @@ class EtcdProcess:
     def discard_data(self) -> None:
         """Empty the data directory. The last one that held a log is kept beside it."""
         previous_directory = self._context.directory / PREVIOUS_DATA_DIRECTORY
-        if read_cluster_id(self.data_directory) is not None:
+        if has_log(self.data_directory):
             shutil.rmtree(previous_directory, ignore_errors=True)
             self.data_directory.rename(previous_directory)
         elif self.data_directory.exists():

@@ -31,13 +31,15 @@ class MemberReport(Message, kw_only=True):
     has_stalled_peer_connection: bool = False
     # Random, and renewed whenever etcd exits.
     nonce: str
-    # The cluster that the data directory belongs to: 0 if that is unreadable, and None if there is no data.
+    # The cluster that the data directory belongs to: 0 if the log's header is malformed, and None if there is no data.
     cluster_id: int | None = None
     # While etcd runs this is a lower bound, read at its start or when another member saw a membership conflict.
     position: RaftPosition = RaftPosition()
     # This supervisor has held the data directory ever since the member was part of a quorum, so it is not older.
     is_verified: bool = False
-    # etcd has repeatedly failed to start from the data directory.
+    # etcd has repeatedly failed to start from the data directory. The cause may be temporary, such as a full disk.
+    is_failing: bool = False
+    # The member is failing, and a record of its log does not match its checksum.
     is_damaged: bool = False
     # This member has to start without data, but the running members disagree about the member IDs.
     sees_membership_conflict: bool = False

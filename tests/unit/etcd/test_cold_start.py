@@ -78,6 +78,37 @@ def test_disks_are_never_discarded_when_all_fail_to_start():
     assert {type(decision) for decision in decide_all(reports)} <= {StartFromDisk, Wait}
 
 
+@pytest.mark.parametrize("servers", ["abc", "abcde"])
+def test_failing_members_never_give_way_to_a_shorter_log(servers):
+    for indexes, are_failing in itertools.product(
+        iterate_disk_states(servers), itertools.product([False, True], repeat=len(servers))
+    ):
+        reports = [
+            build_report(server, indexes[server], is_failing=is_failing and indexes[server] is not None)
+            for server, is_failing in zip(servers, are_failing, strict=True)
+        ]
+        kept_indexes = []
+        for _ in servers:
+            for report, decision in zip(reports, decide_all(reports, servers), strict=True):
+                if report.state is MemberState.WAITING and not isinstance(decision, Wait):
+                    report.state = MemberState.STARTING
+                    kept_indexes.append(report.position.index if decision == StartFromDisk() else None)
+        assert len(kept_indexes) == compute_quorum(len(servers))
+        assert ACKNOWLEDGED_INDEX in kept_indexes
+
+
+def test_failing_member_tries_again_beside_a_running_member_that_is_behind():
+    reports = [*(build_report(server, 9, is_failing=True) for server in "ab"), build_report("c", 5, MemberState.VOTER)]
+    assert [type(decision) for decision in decide_all(reports)[:2]] == [Wait, StartFromDisk]
+
+
+@pytest.mark.parametrize(("index", "is_verified"), [(9, False), (5, True)])
+def test_failing_member_is_left_out_if_the_others_hold_its_writes(index, is_verified):
+    others = [build_report(server, index, is_verified=is_verified) for server in "ab"]
+    decisions = decide_all([*others, build_report("c", 9, is_failing=True)])
+    assert [type(decision) for decision in decisions] == [StartFromDisk, StartFromDisk, Wait]
+
+
 def test_disk_of_an_earlier_cluster_does_not_start():
     reports = [build_report("a", 900, cluster_id=6), build_report("b", 5), build_report("c", 5)]
     assert [type(decision) for decision in decide_all(reports)] == [Wait, StartFromDisk, StartFromDisk]
