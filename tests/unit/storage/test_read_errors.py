@@ -31,13 +31,15 @@ def run_with_failed_read(error_number, is_scrub, is_indexed, check_node):
             await node.service.maintain_files()
         retries = asyncio.create_task(retry_failed_reads(node.service.log))
         node.disk.error_number = error_number
-        if is_scrub:
-            await node.scrub_files()
-        else:
-            assert await node.read_fragments(0, 10) == []
-        await check_node(node)
-        retries.cancel()
-        await node.stop()
+        try:
+            if is_scrub:
+                await node.scrub_files()
+            else:
+                assert await node.read_fragments(0, 10) == []
+            await check_node(node)
+        finally:
+            retries.cancel()
+            await node.stop()
 
     run_on_virtual_time(run_script())
 
