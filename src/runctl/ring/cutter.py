@@ -147,9 +147,9 @@ class Cutter:
         ring_bytes = to_seconds(self._depth_ticks) * sum(slot.bytes_per_s for slot in self._slots.values())
         free_bytes = max(MIN_CAPACITY_BYTES, ring_bytes) - self._store.stored_bytes
         results = [self._submit_decision(item, present_tick, oldest_tick, free_bytes) for item in request.submissions]
-        if free_bytes > 0:
-            for refusal in request.refusals:
-                self._append_entry(NewEntry(EntryKind.DECISION, encode_decision(refusal)), present_tick)
+        # Refusals are most frequent when the store is full. They are small, and expire like any entry.
+        for refusal in request.refusals:
+            self._append_entry(NewEntry(EntryKind.DECISION, encode_decision(refusal)), present_tick)
         if self._pending:
             self._has_submission.set()
         return SubmissionResults(results, found, dict(self._recorded_counts), present_tick, oldest_tick)

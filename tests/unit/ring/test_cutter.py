@@ -202,6 +202,16 @@ def test_store_is_bounded_and_frees_its_memory(frontend, monkeypatch):
     assert frontend.submit_decision(build_decision("later", 6.0, 0.1, 0.35)) == "held"
 
 
+def test_refusal_is_recorded_while_the_store_is_over_its_capacity(frontend, monkeypatch):
+    frontend.submit_decision(decision := build_decision("a", 0.2))
+    monkeypatch.setattr(cutter, "MIN_CAPACITY_BYTES", 0)
+    frontend.slots[0] = frontend.slots[0]._replace(bytes_per_s=0.0)
+    frontend.advance_time(0.5)
+    frontend.send_request(refusals=[refusal := RefusedTriggers("r", "beam", "busy", frontend.present_tick, 3, 1)])
+    frontend.advance_time(0.7)
+    assert frontend.read_decisions() == [decision, refusal]
+
+
 def test_submission_cuts_nothing_and_a_step_is_bounded(frontend):
     for index in range(2 * cutter.STEP_CUT_COUNT):
         frontend.submit_decision(build_decision(str(index), 0.2))
