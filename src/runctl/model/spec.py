@@ -389,6 +389,15 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, dict=True):
         return slots
 
     @cached_property
+    def failure_domains_by_frontend(self) -> dict[Address, str]:
+        """The rack of each front-end that is on one of the cluster's servers, and the host of each other."""
+        domains = {slot.frontend: slot.frontend.host for slot in self.slots}
+        for server, slots in self.ring_slots_by_server.items():
+            if server in self.servers_by_name:
+                domains |= {self.slots_by_id[slot].frontend: self.servers_by_name[server].rack for slot in slots}
+        return domains
+
+    @cached_property
     def supervised_frontends(self) -> set[Address]:
         """The addresses of the front-ends that an agent runs."""
         names = {process.name for process in self.processes if process.is_frontend}

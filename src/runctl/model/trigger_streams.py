@@ -1,11 +1,12 @@
 """Which slots have the streams `triggered` and `decisions`."""
 
-from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from operator import itemgetter
 
 from msgspec.structs import replace
 
-from runctl.model.identifiers import SlotId, Stream
+from runctl.model.identifiers import Address, SlotId, Stream
 from runctl.model.spec import ClusterSpec, SlotSpec
 
 # The slots of one module that have `decisions`. With two, one may be excluded. With three on distinct front-ends, two
@@ -22,16 +23,31 @@ def assign_trigger_streams(spec: ClusterSpec, previous: ClusterSpec | None = Non
             streams.setdefault(slot.slot, set()).add(Stream.TRIGGERED)
             slots_by_module[slot.module].append(slot)
     for slots in slots_by_module.values():
-        # Streams cannot change during a run, so the recorders stay until too few of them remain.
-        if sum(Stream.DECISIONS in streams[slot.slot] for slot in slots) < MIN_RECORDER_COUNT:
-            for slot_id in _select_recorders(slots):
+        domains = spec.failure_domains_by_frontend
+        # Streams cannot change during a run, so the recorders stay until too few of them, or of their domains, remain.
+        recorders = [slot for slot in slots if Stream.DECISIONS in streams[slot.slot]]
+        required_domain_count = min(MIN_RECORDER_COUNT, len({domains[slot.frontend] for slot in slots}))
+        domain_count = len({domains[slot.frontend] for slot in recorders})
+        if len(recorders) < MIN_RECORDER_COUNT or domain_count < required_domain_count:
+            for slot_id in _select_recorders(slots, domains):
                 streams[slot_id].add(Stream.DECISIONS)
     return replace(spec, slots=tuple(_set_trigger_streams(slot, streams.get(slot.slot, ())) for slot in spec.slots))
 
 
-def _select_recorders(slots: Sequence[SlotSpec]) -> list[SlotId]:
-    """Return the lowest slot of each of the first front-ends, and the highest slot too if there is only one."""
-    first_slots = sorted({slot.frontend: slot.slot for slot in reversed(slots)}.values())[:MAX_RECORDER_COUNT]
+def spread_frontends(slots: Iterable[SlotSpec], domains: Mapping[Address, str]) -> list[SlotSpec]:
+    """Return the first of `slots` on each front-end, in an order that begins with one from each domain."""
+    domain_sizes: Counter[str] = Counter()
+    ranked_slots: dict[Address, tuple[int, SlotSpec]] = {}
+    for slot in slots:
+        if slot.frontend not in ranked_slots:
+            ranked_slots[slot.frontend] = domain_sizes[domains[slot.frontend]], slot
+            domain_sizes[domains[slot.frontend]] += 1
+    return [slot for _, slot in sorted(ranked_slots.values(), key=itemgetter(0))]
+
+
+def _select_recorders(slots: Sequence[SlotSpec], domains: Mapping[Address, str]) -> list[SlotId]:
+    """Return the lowest slot of each of the chosen front-ends, and the highest slot too if there is only one."""
+    first_slots = [slot.slot for slot in spread_frontends(slots, domains)[:MAX_RECORDER_COUNT]]
     return first_slots if len(first_slots) >= MIN_RECORDER_COUNT else [*first_slots, slots[-1].slot]
 
 

@@ -8,7 +8,7 @@ from runctl.config.changes import describe_changes, list_unsafe_changes
 from runctl.model.gaps import Gap, GapReason, LogGap
 from runctl.model.identifiers import Address, Stream
 from runctl.model.schedule import compute_requested_ranges
-from runctl.model.spec import SlotSpec
+from runctl.model.spec import ServerSpec, SlotSpec
 from runctl.model.ticks import to_ticks
 from runctl.model.trigger_streams import assign_trigger_streams
 from runctl.model.trigger_types import TriggerTypeSpec
@@ -53,6 +53,26 @@ def test_module_has_two_or_three_recorder_slots(frontend_size, expected_slots):
     spec = assign_trigger_streams(build_spec(range(10), frontend_size))
     assert list_slots(spec, Stream.DECISIONS) == expected_slots
     assert list_slots(spec, Stream.TRIGGERED) == list(range(10))
+
+
+def build_spec_in_racks(racks):
+    """Each front-end has one slot, and a server of its own."""
+    servers = [
+        ServerSpec(name=f"s{index}", site="site", rack=rack, host=f"h{index}") for index, rack in enumerate(racks)
+    ]
+    slots = [SlotSpec(slot=index, module="m1", frontend=Address(f"h{index}", 1)) for index in range(len(racks))]
+    return replace(SPEC, servers=tuple(servers), slots=tuple(slots), trigger_types=TYPES)
+
+
+@pytest.mark.parametrize(("racks", "expected_slots"), [("aaab", [0, 1, 3]), ("aabbcc", [0, 2, 4]), ("aaaa", [0, 1, 2])])
+def test_recorders_are_in_distinct_racks(racks, expected_slots):
+    assert list_slots(assign_trigger_streams(build_spec_in_racks(racks)), Stream.DECISIONS) == expected_slots
+
+
+@pytest.mark.parametrize(("previous_racks", "racks"), [("aaa", "aaab"), ("abca", "aaab")])
+def test_recorder_is_added_when_all_are_in_one_of_several_racks(previous_racks, racks):
+    previous = assign_trigger_streams(build_spec_in_racks(previous_racks))
+    assert list_slots(assign_trigger_streams(build_spec_in_racks(racks), previous), Stream.DECISIONS) == [0, 1, 2, 3]
 
 
 def test_slots_keep_their_streams_and_the_file_shows_no_change_of_them():

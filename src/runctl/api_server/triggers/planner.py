@@ -1,7 +1,6 @@
 """Turns a client's decision into the one that front-ends get, or into a refusal. It does no I/O."""
 
 import hashlib
-from collections import Counter
 from collections.abc import Iterable, Set
 from functools import lru_cache
 from typing import NamedTuple
@@ -15,6 +14,7 @@ from runctl.model.names import describe_unknown_name, parse_slots
 from runctl.model.schedule import LATE_FRACTION
 from runctl.model.spec import ClusterSpec
 from runctl.model.ticks import Tick, to_seconds, to_ticks
+from runctl.model.trigger_streams import spread_frontends
 from runctl.protocol.frontend import MAX_DECISION_LEAD_TICKS
 from runctl.runs.coverage import get_group_slots, list_record_slots
 
@@ -60,19 +60,8 @@ def list_recorders(spec: ClusterSpec, run: RunRecord, present_tick: Tick) -> lis
     for exclusion in run.exclusions:
         if exclusion.stop_tick > present_tick:
             slots -= exclusion.slots
-    racks = {
-        slot: spec.servers_by_name[server].rack
-        for server, ring_slots in spec.ring_slots_by_server.items()
-        for slot in slots.intersection(ring_slots)
-    }
-    domain_sizes: Counter[str] = Counter()
-    ranks: dict[Address, int] = {}
-    for slot in sorted(slots & spec.slots_by_id.keys()):
-        if (frontend := spec.slots_by_id[slot].frontend) not in ranks:
-            domain = racks.get(slot, frontend.host)
-            ranks[frontend] = domain_sizes[domain]
-            domain_sizes[domain] += 1
-    return sorted(ranks, key=ranks.__getitem__)
+    recorders = [spec.slots_by_id[slot] for slot in sorted(slots & spec.slots_by_id.keys())]
+    return [slot.frontend for slot in spread_frontends(recorders, spec.failure_domains_by_frontend)]
 
 
 class TriggerPlanner:
