@@ -119,6 +119,10 @@ class Cutter:
             elif held := self._held.get(entry.decision_id):
                 self._record_progress(held, entry)
 
+    @property
+    def last_entry_tick(self) -> Tick:
+        return self._store.last_tick
+
     def close(self) -> None:
         self._store.close()
 

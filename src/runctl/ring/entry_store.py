@@ -100,6 +100,11 @@ class EntryStore:
     def stored_bytes(self) -> int:
         return sum(segment.size for segment in self._segments)
 
+    @property
+    def last_tick(self) -> Tick:
+        """That of the latest entry that has not expired."""
+        return self._segments[-1].last_tick if self._segments else MIN_TICK
+
     def close(self) -> None:
         while self._segments:
             os.close(self._segments.pop().descriptor)

@@ -123,5 +123,8 @@ class RingServer:
         """Update `_newest_tick`, and return the oldest tick."""
         sealed_ticks = [reader.sealed_tick for reader in self._readers.values()] or [present_tick]
         sealed_tick = min(present_tick, max(min(sealed_ticks), max(sealed_ticks) - MAX_STREAM_LAG_TICKS))
+        # Trigger entries expire by the clock, so they must become readable even if every producer stalls.
+        entries_end_tick = self._cutter.last_entry_tick + self._settings.grid_ticks
+        sealed_tick = max(sealed_tick, min(entries_end_tick, present_tick - MAX_STREAM_LAG_TICKS))
         self._newest_tick = max(self._newest_tick, floor_to_grid(sealed_tick, self._settings.grid_ticks))
         return Tick(max(MIN_TICK, self._newest_tick - self._depth_ticks))

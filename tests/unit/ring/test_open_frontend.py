@@ -23,7 +23,16 @@ from runctl.ring.monitor import CounterMonitor
 from runctl.ring.server import MAX_STREAM_LAG_TICKS, PIN_INTERVAL_S, RingServer
 from runctl.transport.tcp import FrontendNetwork
 from tests.support.cli import run_cli_json
-from tests.support.frontends import GRID_TICKS, HOST, KEY, fetch_records, find_free_port, join_payloads, list_gaps
+from tests.support.frontends import (
+    GRID_TICKS,
+    HOST,
+    KEY,
+    fetch_records,
+    find_free_port,
+    join_payloads,
+    list_gaps,
+    list_records,
+)
 from tests.support.waiting import wait_until
 
 START_TICK = 10**11 * GRID_TICKS // 1000
@@ -191,6 +200,23 @@ def test_a_stalled_producer_delays_the_other_streams_only_briefly_and_gets_no_ga
     reply = server.read_rings(None, ReadRings(reads))
     assert reply.newest_tick == START_TICK - MAX_STREAM_LAG_TICKS
     assert [chunks[-1].end_tick for chunks in reply.results] == [stalled.sealed_tick, reply.newest_tick]
+
+
+def test_decision_becomes_readable_while_every_producer_is_stalled(options, set_clock):
+    settings, directory = options["settings"], options["directory"]
+    directory.mkdir()
+    for key in settings.list_streams():
+        open_producer(settings, directory, key).seal_ticks(START_TICK)
+    server = RingServer(settings, directory, RingClock(directory, 0))
+    server.open_rings()
+    set_clock(tick := START_TICK + to_ticks(30))
+    assert server.read_rings(None, ReadRings([])).newest_tick == START_TICK
+    decision = Decision("a", "beam", tick, 1, 1, to_ticks(10), "3")
+    assert server.submit_decisions(None, SubmitDecisions([Submission(decision, True)])).results[0].status == "held"
+    server._cutter.append_due_entries(tick)
+    set_clock(end_tick := tick + MAX_STREAM_LAG_TICKS + 2 * GRID_TICKS)
+    [chunks] = server.read_rings(None, ReadRings([RingRead(3, Stream.DECISIONS, tick, end_tick, 2**20)])).results
+    assert [decode_decision(payload) for *_, payload in list_records(chunks) if payload] == [decision]
 
 
 @pytest.mark.parametrize(
