@@ -2,7 +2,9 @@
 
 import asyncio
 
-from runctl.etcd.keys import EXTENTS, SHARED_KEYS, SLOTS, list_slot_key_ranges
+import pytest
+
+from runctl.etcd.keys import EXTENTS, SHARED_KEYS, SLOTS, TRIMS, list_slot_key_ranges
 from runctl.etcd.mirror import KeySelection, Mirror
 from runctl.etcd.store import Outcome, Transaction
 from runctl.model.extents import Extent
@@ -64,6 +66,34 @@ def test_cell_holds_only_its_own_slots_and_learns_of_a_commit_whose_reply_was_lo
         assert (table.get_record(3).version, table.extents.list_values(3, Stream.REDUCED)) == (1, [EXTENT])
         assert await table.commit_change(table.get_record(3), {Stream.REDUCED: []}) is Outcome.APPLIED
         assert (table.get_record(3).version, table.extents.list_values(3, Stream.REDUCED)) == (2, [])
+        for task in tasks:
+            task.cancel()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(("stored_tick", "expected_tick"), [(250, 250), (300, 300), (301, 200), (2**60, 200)])
+def test_trim_beyond_the_final_tick_deletes_no_extent_and_is_replaced(stored_tick, expected_tick):
+    async def run_scenario():
+        store, log = MemoryStore(), (0, Stream.REDUCED)
+        puts = {
+            SLOTS.build_key(0): SLOTS.encode(SlotRecord(0, logs={Stream.REDUCED: LogState(final_tick=300)})),
+            EXTENTS.build_key(*log, 200): EXTENTS.encode((Extent(200, 300, 1, ()),)),
+            TRIMS.build_key(*log): TRIMS.encode(stored_tick),
+        }
+        await store.commit(Transaction({}, puts))
+        mirror = Mirror(store, SHARED_KEYS)
+        mirror.select_keys(KeySelection(unwatched_ranges=list_slot_key_ranges(())))
+        batches = BatchCommitter(mirror.commit)
+        table = SlotTable(mirror, batches)
+        tasks = [asyncio.create_task(batches.run()), asyncio.create_task(mirror.run())]
+        await mirror.wait_for_revision(1)
+        assert table.get_trimmed_tick(*log) == expected_tick
+
+        record = SlotRecord(0, logs={Stream.REDUCED: LogState(final_tick=2**61)})
+        assert await table.commit_change(record) is Outcome.APPLIED
+        assert table.get_trimmed_tick(*log) == expected_tick
+        assert TRIMS.decode(store.entries[TRIMS.build_key(*log)].value) == expected_tick
         for task in tasks:
             task.cancel()
 

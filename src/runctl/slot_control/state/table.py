@@ -80,7 +80,16 @@ class SlotTable:
         return self.get_record(slot).logs.get(stream, _EMPTY_LOG)
 
     def get_trimmed_tick(self, slot: SlotId, stream: Stream) -> Tick:
-        return self._trimmed_ticks.get((slot, stream), MIN_TICK)
+        """A damaged trim is replaced by the highest tick below which the log has no data to delete."""
+        if not self._is_trim_damaged(slot, stream):
+            return self._trimmed_ticks.get((slot, stream), MIN_TICK)
+        first_ticks = [extent.start_tick for extent in self.extents.list_values(slot, stream)[:1]]
+        return min([self.get_log_state(slot, stream).final_tick, *first_ticks])
+
+    def _is_trim_damaged(self, slot: SlotId, stream: Stream) -> bool:
+        """No commit puts a trim beyond the final tick (F8). This table has no final tick for another cell's slot."""
+        state = self.records[slot].logs.get(stream) if slot in self.records else None
+        return state is not None and self._trimmed_ticks.get((slot, stream), MIN_TICK) > state.final_tick
 
     def list_skipped_ranges(self, slot: SlotId, stream: Stream, requested: list[TickRange]) -> list[TickRange]:
         """Return the `requested` ticks that are final and have no data, but are not committed as losses yet."""
@@ -168,7 +177,10 @@ class SlotTable:
         slot, key = record.slot, SLOTS.build_key(record.slot)
         compares = {key: self._view.get_revision(slot)}
         puts = {key: SLOTS.encode(replace(record, version=record.version + 1))}
-        for stream, tick in trimmed_ticks.items():
+        # A damaged trim that stayed in etcd would be believed once the final tick has passed it.
+        damaged_streams = [stream for stream in record.logs if self._is_trim_damaged(slot, stream)]
+        repaired_ticks = {stream: self.get_trimmed_tick(slot, stream) for stream in damaged_streams}
+        for stream, tick in {**repaired_ticks, **trimmed_ticks}.items():
             compares[TRIMS.build_key(slot, stream)] = self._trims.get_revision(slot, stream)
             puts[TRIMS.build_key(slot, stream)] = TRIMS.encode(tick)
         parts = [Transaction(compares, puts)]
