@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
 from contextlib import AbstractAsyncContextManager, aclosing, asynccontextmanager, closing, suppress
@@ -17,6 +18,8 @@ from runctl.etcd.requests import (
     Receipt,
     build_commit_request,
     build_reads,
+    find_damaged_key,
+    is_damaged,
     parse_entry,
     parse_reads,
 )
@@ -47,6 +50,8 @@ from runctl.model.spec import ClusterSpec
 from runctl.model.timing import MIN_HEARTBEAT_INTERVAL_S, derive_timing
 from runctl.node.context import NodeContext
 
+logger = logging.getLogger(__name__)
+
 # A request that is unanswered for this long makes the monitor probe fast.
 LATE_REQUEST_TIMEOUT_S = 0.04
 # Reads are frequent, so treating them as late too soon adds the load that makes them late.
@@ -66,6 +71,10 @@ TRANSFER_TIMEOUT_S = 1.0
 UNREACHED_WRITE = {"request_delete_range": {"key": RECEIPT_PREFIX.encode()}}
 
 
+class DamagedValueError(RpcError):
+    """A value in a member's response fails its checksum."""
+
+
 class EtcdStore:
     def __init__(self, rpc: RpcClient, monitor: EtcdMonitor, late_timeout_s: float = LATE_REQUEST_TIMEOUT_S) -> None:
         self._late_timeout_s = late_timeout_s
@@ -74,6 +83,7 @@ class EtcdStore:
         self._idle_receipts: list[Receipt] = []
         self._is_format_checked = False
         self._read_path_retry_time = 0.0
+        self._logged_damage: set[tuple[str, bytes]] = set()
 
     async def get_keys(self, keys: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S) -> Snapshot:
         all_keys = [FORMAT.build_key(), *keys]
@@ -165,11 +175,10 @@ class EtcdStore:
                 async for response in responses:
                     if response.canceled or response.compact_revision:
                         raise StoreUnavailableError(f"the history after revision {after_revision} is compacted")
-                    if entries := [
-                        parse_entry(event.kv, is_deleted=event.is_deletion)
-                        for event in response.events
-                        if event.kv.mod_revision > after_revision
-                    ]:
+                    events = [event for event in response.events if event.kv.mod_revision > after_revision]
+                    if any(not event.is_deletion and is_damaged(event.kv) for event in events):
+                        raise StoreUnavailableError(f"the history after revision {after_revision} has a damaged value")
+                    if entries := [parse_entry(event.kv, is_deleted=event.is_deletion) for event in events]:
                         after_revision = entries[-1].revision
                         yield Snapshot(entries, after_revision)
 
@@ -215,7 +224,7 @@ class EtcdStore:
     async def call(
         self, method: str, request: MessageFields, response_type: type[ResponseT], timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> ResponseT:
-        """Return the first answer to an idempotent `request`, which is sent once on each new route."""
+        """Return the first intact answer to an idempotent `request`, which is sent once on each new route."""
         answer: asyncio.Future[ResponseT] = asyncio.get_running_loop().create_future()
         tasks: list[asyncio.Task[None]] = []
         errors: list[str] = []
@@ -224,7 +233,7 @@ class EtcdStore:
         async def send_until_answered(route: Route) -> None:
             for failure_count in itertools.count():
                 try:
-                    response = await self.rpc.call(route.url, method, request, response_type, None)
+                    response = await self._fetch_intact_response(route.url, method, request, response_type)
                 except RpcError as error:
                     errors.append(str(error))
                     await asyncio.sleep(min(RETRY_DELAY_S * 2 ** min(failure_count, 10), MAX_RETRY_DELAY_S))
@@ -260,6 +269,37 @@ class EtcdStore:
         if self.monitor.route is None:
             raise StoreUnavailableError(f"etcd has no reachable quorum ({self.monitor.last_error})")
         raise StoreUnavailableError(errors[-1] if errors else f"etcd did not answer within {timeout_s:.3g} s")
+
+    async def _fetch_intact_response(
+        self, url: str, method: str, request: MessageFields, response_type: type[ResponseT]
+    ) -> ResponseT:
+        """Call the member at `url`, and if its response has a damaged value, all other voters. Raise RpcError."""
+
+        async def call_member(member_url: str) -> ResponseT:
+            response = await self.rpc.call(member_url, method, request, response_type, None)
+            if (key := find_damaged_key(response)) is None:
+                return response
+            error = DamagedValueError(f"the etcd member at {member_url} has a damaged value of key={key!r}")
+            if (member_url, key) not in self._logged_damage:
+                self._logged_damage.add((member_url, key))
+                logger.error("%s", error)
+            raise error
+
+        try:
+            return await call_member(url)
+        except DamagedValueError:
+            tasks = [
+                asyncio.create_task(call_member(other)) for other in self.monitor.list_voter_urls() if other != url
+            ]
+            try:
+                for next_response in asyncio.as_completed(tasks):
+                    with suppress(RpcError):
+                        return await next_response
+            finally:
+                # This also marks the exception of a finished task as retrieved.
+                for task in tasks:
+                    task.cancel()
+            raise
 
     async def _read_linearizably(self, reads: list[MessageFields], timeout_s: float) -> TxnResponse:
         """Use etcd's read path, which needs no sync, only while it answers at once.

@@ -89,6 +89,13 @@ class EtcdMonitor:
         """Return, by server, the status of each member that answers and has a leader."""
         return {member.server: status for member, status in self._list_responsive()}
 
+    def list_voter_urls(self) -> list[str]:
+        """Return the client URLs of the voters that answer and belong to the cluster of the route's member."""
+        statuses = {member.url: status for member, status in self._list_responsive() if not status.is_learner}
+        if not (route_status := statuses.get(self.route.url) if self.route else None):
+            return []
+        return [url for url, status in statuses.items() if status.header.cluster_id == route_status.header.cluster_id]
+
     def get_leader(self) -> ProbedMember | None:
         """Return the member that the route's member follows, even if it is silent itself."""
         status = self.get_statuses().get(self.route.server) if self.route else None

@@ -2,14 +2,18 @@
 
 A commit is decided exactly once, however often it is sent. It compares the revision of a receipt key that only its
 client writes, and stores its outcome there. Any later copy fails that compare and reads the outcome back.
+
+Every value is stored with a checksum, which `EtcdStore.call` checks and `parse_entry` removes.
 """
 
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from runctl.etcd.rpc import KeyValue, TxnResponse
+from runctl.etcd.rpc import KeyValue, RangeResponse, TxnResponse
 from runctl.etcd.store import ABSENT_REVISION, Entry, Outcome, Transaction
+from runctl.model.value_checksums import add_checksum, is_value_intact, remove_checksum
 
 MessageFields = dict[str, Any]
 
@@ -19,6 +23,8 @@ RECEIPT_PREFIX = "/runctl-receipts/"
 QUOTA_KEY = "/runctl-quota"
 MOD_REVISION_TARGET = 2
 DESCENDING_SORT_ORDER = 2
+# The only values without a checksum that are not JSON. Releases up to 0.3.1 wrote them.
+_OLD_RECEIPT_PATTERN = re.compile(rb"[0-9]+ (applied|refused)")
 
 
 @dataclass
@@ -66,7 +72,28 @@ def parse_reads(keys: Iterable[str], response: TxnResponse) -> list[Entry]:
 
 
 def parse_entry(key_value: KeyValue, *, is_deleted: bool = False) -> Entry:
-    return Entry(key_value.key.decode(), None if is_deleted else key_value.value, key_value.mod_revision)
+    value = None if is_deleted else remove_checksum(key_value.value)
+    return Entry(key_value.key.decode(), value, key_value.mod_revision)
+
+
+def is_damaged(key_value: KeyValue) -> bool:
+    key, value = key_value.key, key_value.value
+    if is_value_intact(key, value):
+        return False
+    return not (key.startswith(RECEIPT_PREFIX.encode()) and _OLD_RECEIPT_PATTERN.fullmatch(value))
+
+
+def find_damaged_key(response: object) -> bytes | None:
+    """Return the first key in the `response` of any method whose value fails its checksum."""
+    return next((key_value.key for key_value in _iterate_key_values(response) if is_damaged(key_value)), None)
+
+
+def _iterate_key_values(response: object) -> Iterator[KeyValue]:
+    if isinstance(response, RangeResponse):
+        yield from response.kvs
+    elif isinstance(response, TxnResponse):
+        for operation in response.responses:
+            yield from _iterate_key_values(operation.response_range or operation.response_txn)
 
 
 def _build_compare(key: str, revision: int) -> MessageFields:
@@ -74,4 +101,5 @@ def _build_compare(key: str, revision: int) -> MessageFields:
 
 
 def _build_put(key: str, value: bytes) -> MessageFields:
-    return {"request_put": {"key": key.encode(), "value": value}}
+    encoded_key = key.encode()
+    return {"request_put": {"key": encoded_key, "value": add_checksum(encoded_key, value)}}
