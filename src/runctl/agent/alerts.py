@@ -15,7 +15,7 @@ import msgspec
 from runctl.model.control import Alert
 from runctl.model.formats import decode_versioned
 from runctl.model.schedule import Window
-from runctl.node.files import write_file_atomically
+from runctl.node.files import read_json_file, write_json_file
 from runctl.node.link import ControllerLink
 from runctl.node.signals import Broadcast, Signal
 from runctl.protocol.runs import AlertStatusList, ReportAlerts
@@ -42,10 +42,10 @@ class AlertFile(msgspec.Struct):
 
 def load_alerts(path: Path) -> list[Alert]:
     try:
-        return decode_versioned(path.read_bytes(), AlertFile, FORMAT_VERSION, path).alerts
+        return decode_versioned(read_json_file(path), AlertFile, FORMAT_VERSION, path).alerts
     except FileNotFoundError:
         return []
-    except msgspec.DecodeError as error:
+    except ValueError as error:
         logger.error("ignoring the damaged file %s, whose alerts the other agents hold too: %s", path, error)
         return []
 
@@ -132,7 +132,7 @@ class HeldAlerts:
             alerts = self._alerts
             content = msgspec.json.encode(AlertFile(FORMAT_VERSION, alerts))
             try:
-                await asyncio.to_thread(write_file_atomically, self._path, content)
+                await asyncio.to_thread(write_json_file, self._path, content)
             except OSError as error:
                 logger.error("cannot write %s: %s", self._path, error)
             else:

@@ -24,7 +24,7 @@ from runctl.etcd.shift_tables import ALARMS
 from runctl.model.alarms import advance_alarm
 from runctl.model.formats import UnsupportedFormatError, decode_versioned
 from runctl.model.health import Condition, Health
-from runctl.node.files import write_file_atomically
+from runctl.node.files import read_json_file, write_json_file
 
 logger = logging.getLogger(__name__)
 
@@ -81,10 +81,10 @@ class IgnoredAlertLog:
     def _load_queue(self) -> list[tuple[Principal, str, str]]:
         """Return the events of this server's previous process. Their request IDs prevent duplicates."""
         try:
-            events = decode_versioned(self._path.read_bytes(), _QueueFile, QUEUE_FORMAT_VERSION, self._path).events
+            events = decode_versioned(read_json_file(self._path), _QueueFile, QUEUE_FORMAT_VERSION, self._path).events
         except FileNotFoundError:
             return []
-        except (OSError, msgspec.DecodeError, UnsupportedFormatError) as error:
+        except (OSError, ValueError, UnsupportedFormatError) as error:
             logger.warning("cannot read %s, so its ignored alerts get no events: %s", self._path, error)
             return []
         return [(Principal(name=name, role=role), request_id, message) for name, role, request_id, message in events]
@@ -105,7 +105,7 @@ class IgnoredAlertLog:
             ]
             content = msgspec.json.encode(_QueueFile(QUEUE_FORMAT_VERSION, events))
             try:
-                await asyncio.to_thread(write_file_atomically, self._path, content)
+                await asyncio.to_thread(write_json_file, self._path, content)
             except OSError as error:
                 logger.warning("cannot write %s: %r", self._path, error)
 

@@ -38,7 +38,7 @@ from runctl.node.credentials import (
     read_keys,
     read_pending_digests,
 )
-from runctl.node.files import write_file_atomically
+from runctl.node.files import read_json_file, write_json_file
 from runctl.node.replica_tokens import TOKEN_PREFIX, ReplicaClaims, verify_replica_token
 from runctl.node.signals import Signal
 
@@ -65,7 +65,7 @@ class TokenPrincipal(Principal):
 
 
 def read_cached_tokens(path: Path) -> _CacheFile:
-    return decode_versioned(path.read_bytes(), _CacheFile, FORMAT_VERSION, path)
+    return decode_versioned(read_json_file(path), _CacheFile, FORMAT_VERSION, path)
 
 
 def _compute_signature(key: bytes, claims: str) -> str:
@@ -243,7 +243,7 @@ class TokenRegistry:
             if (cache := self._build_cache()) != self._written_cache:
                 content = msgspec.json.encode(cache)
                 try:
-                    await asyncio.to_thread(write_file_atomically, self._cache_path, content)
+                    await asyncio.to_thread(write_json_file, self._cache_path, content)
                     self._written_cache = cache
                 except OSError as error:
                     logger.warning("cannot write %s: %s", self._cache_path, error)

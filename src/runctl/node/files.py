@@ -9,6 +9,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+from runctl.model.value_checksums import add_checksum, is_value_intact
+
 
 @contextmanager
 def open_atomic_file(path: Path) -> Iterator[BinaryIO]:
@@ -29,6 +31,19 @@ def open_atomic_file(path: Path) -> Iterator[BinaryIO]:
 def write_file_atomically(path: Path, data: bytes) -> None:
     with open_atomic_file(path) as file:
         file.write(data)
+
+
+def write_json_file(path: Path, content: bytes) -> None:
+    """Replace `path` with the JSON text `content` and its checksum."""
+    write_file_atomically(path, add_checksum(os.fsencode(path.name), content))
+
+
+def read_json_file(path: Path) -> bytes:
+    """Return the JSON text that `write_json_file` or an earlier release wrote. Raise ValueError if it is damaged."""
+    content = path.read_bytes()
+    if not is_value_intact(os.fsencode(path.name), content):
+        raise ValueError(f"{path} fails its checksum or is not JSON")
+    return content
 
 
 def list_own_files(directory: Path, name_pattern: str) -> list[Path]:

@@ -12,7 +12,7 @@ from runctl.api_server.status_cache import StatusCache
 from runctl.model.alarms import Alarm, advance_alarm
 from runctl.model.health import Condition
 from runctl.model.webhooks import Webhook
-from runctl.node.files import write_file_atomically
+from runctl.node.files import read_json_file, write_json_file
 from runctl.node.webhook import build_alarm_notification, post_notification
 
 logger = logging.getLogger(__name__)
@@ -76,10 +76,10 @@ class OutageAlarm:
     def _load_alarms(self) -> dict[str, Alarm]:
         """Return the outages whose end this server's previous process did not deliver."""
         try:
-            return msgspec.json.decode(self._state_path.read_bytes(), type=dict[str, Alarm])
+            return msgspec.json.decode(read_json_file(self._state_path), type=dict[str, Alarm])
         except FileNotFoundError:
             return {}
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, ValueError) as error:
             logger.warning("cannot read %s, so the end of an earlier outage is not posted: %s", self._state_path, error)
             return {}
 
@@ -87,6 +87,6 @@ class OutageAlarm:
         """A full or hung disk may be the cause of the outage, so it must not prevent the notification."""
         try:
             async with asyncio.timeout(WRITE_TIMEOUT_S):
-                await asyncio.to_thread(write_file_atomically, self._state_path, msgspec.json.encode(alarms))
+                await asyncio.to_thread(write_json_file, self._state_path, msgspec.json.encode(alarms))
         except OSError as error:
             logger.warning("cannot write %s: %r", self._state_path, error)
