@@ -3,6 +3,7 @@
 import asyncio
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.client import connect_store
@@ -24,4 +25,6 @@ async def replace_keys(layout, backup_path):
 
 
 if __name__ == "__main__":
-    asyncio.run(replace_keys(ClusterLayout(sys.argv[1]), Path(sys.argv[2])))
+    # The releases of the samples wrote no checksums.
+    with patch("runctl.etcd.requests.add_checksum", lambda _key, value: value):
+        asyncio.run(replace_keys(ClusterLayout(sys.argv[1]), Path(sys.argv[2])))

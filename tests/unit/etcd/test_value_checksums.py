@@ -73,7 +73,7 @@ class FakeMembers:
     """Three members with one history, of which those in `damaged_names` invert a bit in each value that they read."""
 
     def __init__(self):
-        self.key_values, self.revision = {}, 1
+        self.key_values, self.revision, self.revision_masks = {}, 1, dict.fromkeys(NAMES, 0)
         self.damaged_names, self.silent_names, self.cluster_ids = set(), set(), dict.fromkeys(NAMES, "1")
 
     async def call(self, url, method, request, _response_type, _timeout_s):
@@ -96,7 +96,11 @@ class FakeMembers:
         start_key, end_key = request["key"], request.get("range_end", request["key"] + b"\0")
         return RangeResponse(
             kvs=[
-                KeyValue(key, revision, list_bit_flips(value)[0] if url in self.damaged_names else value)
+                KeyValue(
+                    key,
+                    revision ^ self.revision_masks[url],
+                    list_bit_flips(value)[0] if url in self.damaged_names else value,
+                )
                 for key, (revision, value) in sorted(self.key_values.items())
                 if start_key <= key < end_key
             ]
@@ -124,9 +128,11 @@ def run_with_damaged_leader(scenario):
         await asyncio.sleep(1)
         result = await store.commit(Transaction({KEY: 0}, {KEY: VALUE}))
         members.damaged_names.add("s1")
-        await scenario(members, store, Entry(KEY, VALUE, result.revision))
-        task.cancel()
-        await asyncio.wait([task])
+        try:
+            await scenario(members, store, Entry(KEY, VALUE, result.revision))
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
 
     run_on_virtual_time(run_scenario())
 
@@ -161,3 +167,25 @@ def test_watch_ends_at_a_damaged_value():
         async with aclosing(store.watch_range(build_prefix_range(KEY), 0)) as batches:
             with pytest.raises(StoreUnavailableError, match="damaged value"):
                 await anext(batches)
+
+
+@pytest.mark.xfail(
+    reason="a value of an earlier release has no checksum until it is next written",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the damaged value is believed"),
+)
+def test_damaged_digit_in_a_value_of_an_earlier_release_is_detected():
+    assert is_damaged(KeyValue(KEY.encode(), 1, list_bit_flips(VALUE)[0])), "the damaged value is believed"
+
+
+@pytest.mark.xfail(
+    reason="etcd assigns the revision after the checksum is computed",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the damaged revision is believed"),
+)
+def test_damaged_revision_is_detected():
+    @run_with_damaged_leader
+    async def check_read(members, store, expected):
+        members.damaged_names.clear()
+        members.revision_masks["s1"] = 1
+        assert (await store.get_keys([KEY])).entries == [expected], "the damaged revision is believed"
