@@ -1,6 +1,7 @@
 """Downloads one archive file. It has its final name only once it is synced and matches the catalogue's SHA-256."""
 
 import contextlib
+import errno
 import fcntl
 import hashlib
 import os
@@ -12,7 +13,7 @@ from pathlib import Path
 from runctl.api.errors import CommandRefusedError
 from runctl.api.schemas.archive import FileInfo
 from runctl.client.base import ClientBase, quote_segment
-from runctl.node.files import sync_directory
+from runctl.node.files import sync_directory, sync_if_supported
 
 PARTIAL_SUFFIX = ".partial"
 _REQUEST_BYTES = 16 * 2**20
@@ -45,6 +46,27 @@ def _open_partial_file(partial_path: Path) -> Iterator[BufferedRandom]:
             private_path.rename(partial_path)
 
 
+def _evict_cached_pages(descriptor: int) -> None:
+    """Make the next read return what the disk holds. After a failed sync, the page cache has bytes that it lacks."""
+    try:
+        sync_if_supported(descriptor)
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@contextlib.contextmanager
+def _delete_on_error(path: Path) -> Iterator[None]:
+    """A failed sync is reported only once, so a later attempt must not find the bytes that it covered."""
+    try:
+        yield
+    except OSError:
+        with contextlib.suppress(OSError):
+            path.unlink()
+        raise
+
+
 class Download:
     def __init__(self, client: ClientBase, file: FileInfo, report_offset: Callable[[int], None]) -> None:
         self._client = client
@@ -70,6 +92,7 @@ class Download:
 
     def _verify_existing_file(self, path: Path) -> None:
         with path.open("rb") as existing:
+            _evict_cached_pages(existing.fileno())
             if hashlib.file_digest(existing, "sha256").hexdigest() != self._file.sha256:
                 raise CommandRefusedError(
                     f"{path} exists and does not match its SHA-256; remove it or choose another output directory"
@@ -78,13 +101,17 @@ class Download:
     def _complete_partial_file(self, path: Path) -> None:
         with _open_partial_file(Path(f"{path}{PARTIAL_SUFFIX}")) as output:
             partial_path = Path(output.name)
+            with _delete_on_error(partial_path):
+                _evict_cached_pages(output.fileno())
             # The earlier attempt's bytes, or one archiver's copy, may be damaged.
             for server in [None, *(copy.server for copy in self._file.copies)]:
                 if self._append_missing_bytes(output, server) == self._file.sha256:
                     output.flush()
-                    os.fsync(output.fileno())
+                    with _delete_on_error(partial_path):
+                        os.fsync(output.fileno())
                     partial_path.rename(path)
-                    sync_directory(path.parent)
+                    with _delete_on_error(path):
+                        sync_directory(path.parent)
                     return
                 output.truncate(0)
             partial_path.unlink()

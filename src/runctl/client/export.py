@@ -109,21 +109,23 @@ def build_slots_label(slots: Iterable[SlotId]) -> str:
 def publish_files(output_directory: Path, paths: list[Path]) -> Iterator[list[Path]]:
     """Yield a temporary path for each of `paths`. Rename them all if the body returns, and delete them otherwise."""
     temporary_paths = [Path(f"{path}.{secrets.token_hex(4)}{WRITING_SUFFIX}") for path in paths]
+    unsynced_paths: list[Path] = []
     try:
         _refuse_existing_files(paths)
         output_directory.mkdir(parents=True, exist_ok=True)
         yield temporary_paths
         _refuse_existing_files(paths)
         for temporary_path, path in zip(temporary_paths, paths, strict=True):
-            temporary_path.rename(path)
+            unsynced_paths.append(temporary_path.rename(path))
         sync_directory(output_directory)
+        unsynced_paths.clear()
     except (OSError, RuntimeError) as error:
         # h5py raises RuntimeError when it cannot flush a file.
         raise CommandRefusedError(f"cannot write to {output_directory}: {error}") from error
     finally:
-        for temporary_path in temporary_paths:
+        for path in [*temporary_paths, *unsynced_paths]:
             with contextlib.suppress(OSError):
-                temporary_path.unlink()
+                path.unlink()
 
 
 def _refuse_existing_files(paths: list[Path]) -> None:

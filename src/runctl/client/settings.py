@@ -9,7 +9,7 @@ import msgspec
 import yaml
 
 from runctl.api.errors import BadInputError
-from runctl.node.files import write_file_atomically
+from runctl.node.files import write_new_file
 
 CONFIG_VARIABLE = "RUNCTL_CONFIG"
 _MAX_FILE_BYTES = 2**20
@@ -70,4 +70,4 @@ def write_client_settings(path: Path, settings: ClientSettings) -> None:
     """Replace `path` atomically with a file that only its owner can read."""
     text = yaml.safe_dump({"endpoints": settings.endpoints, "token": settings.token})
     text += "ca_certificate: " + yaml.safe_dump(settings.ca_certificate, default_style="|")
-    write_file_atomically(path, text.encode())
+    write_new_file(path, text.encode())

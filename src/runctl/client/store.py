@@ -19,7 +19,7 @@ from runctl.client.base import ClientBase
 from runctl.etcd.backup import decode_backup
 from runctl.etcd.keys import STATE_PREFIX
 from runctl.model.formats import UnsupportedFormatError
-from runctl.node.files import write_file_atomically
+from runctl.node.files import write_new_file
 
 BACKUP_TIMEOUT_S = 300.0
 
@@ -38,7 +38,7 @@ class StoreMethods(ClientBase):
         content = self.get_bytes("/store/backup", timeout_s=BACKUP_TIMEOUT_S)
         try:
             backup = decode_backup(content, "the API's response")
-            write_file_atomically(path, content)
+            write_new_file(path, content)
         except (OSError, ValueError, UnsupportedFormatError) as error:
             raise BadInputError(f"cannot write {path}: {error}") from error
         return BackupInfo(file=str(path), revision=backup.revision, key_count=len(backup.values))

@@ -1,11 +1,12 @@
 """Atomic, durable replacement of files, and listings that ignore other programs' entries."""
 
+import errno
 import os
 import re
 import resource
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -31,6 +32,18 @@ def write_file_atomically(path: Path, data: bytes) -> None:
         file.write(data)
 
 
+def write_new_file(path: Path, data: bytes) -> None:
+    """Like `write_file_atomically`, but an error leaves no file at `path`, unless there was one before."""
+    existed = os.path.lexists(path)
+    try:
+        write_file_atomically(path, data)
+    except OSError:
+        if not existed:
+            with suppress(OSError):
+                path.unlink()
+        raise
+
+
 def list_own_files(directory: Path, name_pattern: str) -> list[Path]:
     """Return the entries of `directory`, other than directories, whose whole name matches `name_pattern`.
 
@@ -44,9 +57,18 @@ def list_own_files(directory: Path, name_pattern: str) -> list[Path]:
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        os.fsync(descriptor)
+        sync_if_supported(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_if_supported(descriptor: int) -> None:
+    """Some network file systems have no fsync for directories, and read-only ones may have none at all."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.ENOTSUP):
+            raise
 
 
 def raise_descriptor_limit() -> None:
