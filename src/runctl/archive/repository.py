@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 
+from runctl.archive.disk import sync_and_evict
 from runctl.archive.hdf5_reader import Hdf5Reader
 from runctl.archive.manifests import Manifest, correct_from_data_file, decode_manifest, encode_manifest, read_manifest
 from runctl.model.archive import WRITING_SUFFIX, ArchiveFile, compress_losses, iterate_log_ranges, rename_by_content
@@ -254,9 +255,10 @@ class FileRepository:
     async def load_returned_copies(self) -> None:
         """Add the copies whose data file or manifest has appeared. Unless it is unchanged, each needs a check."""
         async with self._lock:
-            for copy, modification_time in await asyncio.to_thread(self._find_unlisted_copies, set(self.copies)):
+            unlisted_copies = await asyncio.to_thread(self._find_unlisted_copies, set(self.copies))
+            for copy, modification_time, has_recorded_size in unlisted_copies:
                 name = copy.file.name
-                is_unchanged = modification_time == self.verified_modification_times.get(name, 0)
+                is_unchanged = has_recorded_size and modification_time == self.verified_modification_times.get(name, 0)
                 self._set_copy(name, copy)
                 if not is_unchanged:
                     self.set_read_error(name, "it has returned, and has not been checked yet")
@@ -319,13 +321,14 @@ class FileRepository:
     def _write_manifest(self, file: ArchiveFile) -> None:
         write_file_atomically(self._get_manifest_path(file.name), encode_manifest(file))
 
-    def _find_unlisted_copies(self, listed_names: set[str]) -> list[tuple[FileCopy, int | None]]:
+    def _find_unlisted_copies(self, listed_names: set[str]) -> list[tuple[FileCopy, int | None, bool]]:
+        """Return each with its modification time, and whether it has its manifest's size."""
         suffix = _SUFFIXES[CopyState.DAMAGED]
         paths = list_own_files(self.directory, f"{_NAME_PATTERN}({re.escape(suffix)})?")
         names = sorted({path.name.removesuffix(suffix) for path in paths} - listed_names)
         copies = map(self._load_copy, filter(Path.exists, map(self._get_manifest_path, names)))
         return [
-            (copy, self.read_modification_time(copy.file.name, copy.state))
+            (copy, self.read_modification_time(copy.file.name, copy.state), self._has_recorded_size(copy))
             for copy in copies
             if copy and copy.state is not CopyState.STAGED
         ]
@@ -333,20 +336,39 @@ class FileRepository:
     def _load_initial_copy(self, manifest_path: Path) -> bool:
         """Return False if the manifest or its data file cannot be read, so that a staged file may be complete."""
         try:
+            check_time = manifest_path.stat().st_mtime_ns
             copy = self._load_copy(manifest_path)
             if copy and self._is_complete(copy):
                 self._set_copy(copy.file.name, copy)
+                if copy.state is CopyState.PUBLISHED:
+                    self._detect_offline_change(copy, check_time)
         except OSError as error:
             logger.warning("ignoring the unreadable data file of %s: %s", manifest_path, error)
             return False
         return copy is not None
 
+    def _detect_offline_change(self, copy: FileCopy, check_time: int) -> None:
+        """Have the scrubber check `copy` at once if it has changed since `check_time`, when it was last verified."""
+        name = copy.file.name
+        if not self._has_recorded_size(copy):
+            self.set_read_error(name, f"its size is not the manifest's size_bytes={copy.file.size_bytes}")
+        elif (self.verified_modification_times[name] or 0) > check_time:
+            self.verified_modification_times[name] = check_time
+
+    def _has_recorded_size(self, copy: FileCopy) -> bool:
+        try:
+            return self.get_path(copy.file.name, copy.state).stat().st_size == copy.file.size_bytes
+        except OSError:
+            return False
+
     def _is_complete(self, copy: FileCopy) -> bool:
         """A crash during the replacement of a vanished copy leaves a partial file beside the earlier manifest."""
         if copy.state is not CopyState.STAGED:
             return True
-        with self.get_path(copy.file.name, copy.state).open("rb") as data_file:
-            os.fsync(data_file.fileno())
+        path = self.get_path(copy.file.name, copy.state)
+        # After a failed sync, the page cache has bytes that the disk lacks, and the next sync succeeds.
+        sync_and_evict(path)
+        with path.open("rb") as data_file:
             return hashlib.file_digest(data_file, "sha256").hexdigest() == copy.file.sha256
 
     def _mark_released(self, file: ArchiveFile, was_duplicate: bool) -> None:
@@ -384,11 +406,16 @@ class FileRepository:
         with self._release_log_path.open("a+b") as log:
             # A crash or a full disk can leave an incomplete last line, which would make the next one unreadable.
             if (size := log.tell()) and os.pread(log.fileno(), 1, size - 1) != b"\n":
-                log.truncate(self._release_log_path.read_bytes().rfind(b"\n") + 1)
+                size = log.truncate(self._release_log_path.read_bytes().rfind(b"\n") + 1)
             log.writelines(encode_manifest(file) + b"\n" for file in files)
             log.flush()
-            os.fsync(log.fileno())
-        sync_directory(self._release_log_path.parent)
+            try:
+                os.fsync(log.fileno())
+                sync_directory(self._release_log_path.parent)
+            except OSError:
+                # The lines would be read from the page cache and count as logged, although the disk may lack them.
+                log.truncate(size)
+                raise
 
     def _get_manifest_path(self, name: str) -> Path:
         return self._manifest_directory / f"{name}.json"
