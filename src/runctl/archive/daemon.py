@@ -15,6 +15,7 @@ from runctl.archive.repository import FileRepository
 from runctl.archive.scrub import Scrubber
 from runctl.archive.source import DataSource
 from runctl.archive.transfers import Transfer
+from runctl.archive.volume_probe import VolumeProbe
 from runctl.frontend.clock import get_monotonic_time
 from runctl.node.cell_client import CellClient, ControlPlaneClient
 from runctl.node.context import NodeContext
@@ -40,6 +41,7 @@ class Archiver:
     def __init__(self, repository: FileRepository, source: DataSource) -> None:
         self._repository = repository
         self._source = source
+        self.volume_probe = VolumeProbe(repository.directory)
         self._limiter = RateLimiter(float("inf"))
         self._poll_lock = asyncio.Lock()
         self._session = ""
@@ -51,6 +53,12 @@ class Archiver:
         self._error_expiry_time = 0.0
 
     async def handle_poll(self, _: Connection, poll: PollArchiver) -> ArchiverReport:
+        try:
+            return await self._execute_poll(poll)
+        except OSError as error:
+            raise RefusedError(f"cannot access the archive's volume: {error}") from error
+
+    async def _execute_poll(self, poll: PollArchiver) -> ArchiverReport:
         repository = self._repository
         async with self._poll_lock:
             self._limiter.bytes_per_s = poll.max_bytes_per_s
@@ -133,6 +141,7 @@ class Archiver:
             has_more_changes=bool(repository.changed_names),
             running_task=self._task,
             error=self._error if get_monotonic_time() < self._error_expiry_time else "",
+            volume_error=self.volume_probe.error,
             directory=str(repository.directory),
             capacity_bytes=capacity_bytes,
             used_bytes=repository.used_bytes,
@@ -168,3 +177,4 @@ async def serve_archive(context: NodeContext) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(link.run())
             tasks.create_task(scrubber.run())
+            tasks.create_task(archiver.volume_probe.run())

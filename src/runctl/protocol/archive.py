@@ -76,6 +76,8 @@ class ArchiverReport(Message, kw_only=True):
     running_task: WriteTask | CopyTask | None
     # The failure of the most recent task, or "".
     error: str
+    # Why the volume fails a small synced write, or "". Its copies may still be readable.
+    volume_error: str = ""
     directory: str
     capacity_bytes: int
     used_bytes: int

@@ -160,7 +160,7 @@ async def test_task_that_failed_to_start_is_not_reported_as_running(tmp_path):
     archiver = Archiver(repository, None)
     task = WriteTask(name=NAME, stream=Stream.RAW, ranges=RANGES, run_numbers=(1,), dump_numbers=(), max_bytes=1)
     options = {"session": "1.0", "max_bytes_per_s": 1e6, "disk_capacity_bytes": None, "task_wait_s": 0}
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(RefusedError, match="cannot access"):
         await archiver.handle_poll(None, PollArchiver(task=task, **options))
     repository.load_copies()
     assert (await archiver.handle_poll(None, PollArchiver(**options))).running_task is None

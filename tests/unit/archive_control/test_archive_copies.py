@@ -81,7 +81,7 @@ class Surface:
             pool.views[member.node.name] = ArchiverView(
                 member,
                 now,
-                report=SimpleNamespace(free_bytes=1, capacity_bytes=1, error=""),
+                report=SimpleNamespace(free_bytes=1, capacity_bytes=1, error="", volume_error=""),
                 is_current=True,
                 logged_release_names=set(),
             )
@@ -190,6 +190,21 @@ async def test_copy_of_a_silent_archiver_is_replaced_after_the_tolerance_and_the
         view.verified_names.add(FILE.name)
         await surface.reconciler.reconcile_copies()
     assert [len(view.delete_names) for view in surface.views] == [0, 0, 1]
+
+
+@run_in_loop
+async def test_copy_on_a_failed_volume_is_the_source_of_its_replacement_after_the_tolerance():
+    surface = await create_surface_with_trimmed_file()
+    failed_view = surface.views[0]
+    failed_view.volume_error_time = asyncio.get_running_loop().time()
+    await surface.report_copies(FILE)
+    assert (surface.reconciler.shortages.unconfirmed_count, surface.reconciler.underreplicated_files) == (1, [])
+    failed_view.volume_error_time -= ABSENCE_TOLERANCE_S
+    await surface.reconciler.reconcile_copies()
+    surface.assigner.assign_tasks(surface.reconciler.underreplicated_files, surface.reconciler.at_risk_files, 1)
+    assert surface.views[2].task == CopyTask(FILE, failed_view.member.node.address)
+    await surface.report_copies(FILE, *[CopyState.PUBLISHED] * 3)
+    assert surface.reconciler.shortages.unconfirmed_count == 0
 
 
 @run_in_loop
@@ -325,7 +340,17 @@ async def test_new_controller_keeps_the_archive_alarms_until_its_first_pass():
     list_conditions = surface.health.list_conditions
     assert list_conditions() == conditions
     surface.health.set_backlog(0, 0, 0)
+    await surface.reconciler.reconcile_copies()
     assert list_conditions() == []
+
+
+@run_in_loop
+async def test_new_controller_keeps_a_shortage_that_is_part_of_a_rack_alarm():
+    surface = Surface()
+    shortage = Condition(key="archive_copy_unreachable", health=Health.AT_RISK, cause="cause", remedy="remedy")
+    alarm = Alarm(condition=replace(shortage, key="rack_down/r", consequences=(shortage,)), raised_time=0)
+    await surface.store.commit(Transaction({}, {ALARMS.build_key("rack_down/r"): ALARMS.encode(alarm)}))
+    assert surface.health.list_conditions() == [shortage]
 
 
 @pytest.mark.parametrize(("is_repair_first", "expected_name"), [(True, FILE.name), (False, "untrimmed.hdf5")])

@@ -16,7 +16,7 @@ from runctl.reconciliation.cells import CellMonitor
 from runctl.reconciliation.servers.membership import Member, Membership
 from runctl.reconciliation.term_store import TermStore
 from runctl.transport.connection import Connection
-from runctl.transport.errors import TransportError
+from runctl.transport.errors import RefusedError, TransportError
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +46,8 @@ class ArchiverView:
     is_draining: bool = False
     # Why its latest poll failed. It refuses polls if it cannot access its volume.
     poll_error: TransportError | None = None
+    # Since when it has reported a `volume_error`. It then gets no task, but its copies are still read.
+    volume_error_time: float | None = None
     # The task that it runs, or that the next poll gives it.
     task: WriteTask | CopyTask | None = None
     is_task_sent: bool = True
@@ -81,6 +83,14 @@ class ArchiverView:
     @property
     def has_failed_recently(self) -> bool:
         return bool(self.report and self.report.error)
+
+    @property
+    def is_writable(self) -> bool:
+        return self.is_current and self.volume_error_time is None
+
+    @property
+    def has_failed_volume(self) -> bool:
+        return self.volume_error_time is not None or isinstance(self.poll_error, RefusedError)
 
     def cancel_verification(self, name: str) -> None:
         self.verify_names.discard(name)
@@ -161,7 +171,7 @@ class ArchiverPool:
 
     def list_available_views(self) -> list[ArchiverView]:
         """Return the archivers that may get tasks."""
-        return [view for view in self.views.values() if view.is_current and not view.is_draining]
+        return [view for view in self.views.values() if view.is_writable and not view.is_draining]
 
     def mark_overdue_tasks(self) -> None:
         now = asyncio.get_running_loop().time()
@@ -228,6 +238,9 @@ class ArchiverPool:
             view.is_task_sent = True
             report = await connection.call(poll, DISK_CALL_TIMEOUT_S)
             view.last_heartbeat_time, view.poll_error = asyncio.get_running_loop().time(), None
+            if bool(report.volume_error) != (view.volume_error_time is not None):
+                view.volume_error_time = view.last_heartbeat_time if report.volume_error else None
+                self._unsettled_names.update(view.copies)
             view.publish_names.difference_update(poll.publish_names)
             view.delete_names.difference_update(poll.delete_names)
             view.release_names.difference_update(poll.release_names)

@@ -15,6 +15,7 @@ from runctl.archive_control.run.archivers import ArchiverPool, ArchiverView
 from runctl.archive_control.run.catalogue import Catalogue
 from runctl.archive_control.run.earlier_files import EarlierFiles
 from runctl.archive_control.run.release_logs import ReleaseLogs
+from runctl.archive_control.run.shortages import CopyShortages
 from runctl.etcd.archive_tables import ARCHIVE_REBUILD
 from runctl.etcd.keys import TRIMS, parse_log_key
 from runctl.etcd.process_tables import RESTART
@@ -33,7 +34,7 @@ from runctl.protocol.archive import CopyState, FileCopy, StreamRanges
 from runctl.reconciliation.servers.membership import Membership
 from runctl.reconciliation.term_store import TermStore
 
-# For this long, the copies of a silent archiver are not made again elsewhere, so that a reboot copies nothing.
+# For this long, the copies of a silent or failed archiver are not made again, so that a reboot copies nothing.
 ABSENCE_TOLERANCE_S = 300.0
 # The same for a file that holds up trims.
 _UNTRIMMED_ABSENCE_TOLERANCE_S = 10.0
@@ -63,6 +64,8 @@ class CopyReconciler:
         self.underreplicated_files: list[ArchiveFile] = []
         # Those of them that are trimmed underground and have lost a copy, or are partly trimmed and have lost all.
         self.at_risk_files: list[ArchiveFile] = []
+        # It is None before the first pass.
+        self.shortages: CopyShortages | None = None
         # The number of files that this term has catalogued although some of their ticks were trimmed already.
         self.returned_file_count = 0
         # The number of published files that this term has added to the catalogue.
@@ -86,7 +89,7 @@ class CopyReconciler:
         """Return whether the ticks of `file` may be trimmed underground."""
         if file.state is not FileState.STORED:
             return file.state is FileState.RELEASED
-        holders = [view for view in self._pool.list_holders(file) if view.is_current]
+        holders = [view for view in self._pool.list_holders(file) if view.is_writable]
         # A drained server may be switched off at any time, so a trim must not leave the only copies on such servers.
         return len(holders) >= self._membership.spec.replica_count and not all(view.is_draining for view in holders)
 
@@ -119,7 +122,10 @@ class CopyReconciler:
 
     async def reconcile_copies(self) -> None:
         underreplicated_files: list[ArchiveFile] = []
+        shortages = CopyShortages(list(self._pool.views.values()), self._membership)
         names = self._catalogue.unsettled_names | self._replaced_names
+        # An archiver stays current until its poll times out, so its files may not be unsettled yet.
+        names.update(*(view.copies for view in shortages.unavailable_views if view.is_writable))
         # After a loss of the catalogue, a withdrawn file must be compared with its replacements, which are newer.
         new_names = sorted(names - self._catalogue.files.keys(), key=get_creation_order, reverse=True)
         for index, name in enumerate([*sorted(names.difference(new_names)), *new_names]):
@@ -138,6 +144,8 @@ class CopyReconciler:
             elif file and file.state is FileState.STORED:
                 if self._reconcile_stored_file(file, holders) and not await self._withdraw_if_lost(file):
                     underreplicated_files.append(file)
+                if shortages.has_shortage(file, holders) and self._is_irreplaceable(file):
+                    shortages.add_file(file, holders)
             elif file:
                 await self._remove_file(file, holders)
             if index % _FILES_PER_STEP == 0:
@@ -146,6 +154,7 @@ class CopyReconciler:
         for name in self._pool.copy_attempt_counts.keys() - {file.name for file in underreplicated_files}:
             del self._pool.copy_attempt_counts[name]
         self.at_risk_files = list(filter(self._is_at_risk, underreplicated_files))
+        self.shortages = shortages
 
     def _is_failed_rewrite(self, file: ArchiveFile) -> bool:
         """While its sources are listed, the loss of a rewritten file loses no data."""
@@ -156,11 +165,15 @@ class CopyReconciler:
         others = self._catalogue.list_overlapping_files(file)
         return not self.list_uncovered_ranges(file, others, may_be_released=False)
 
+    def _is_irreplaceable(self, file: ArchiveFile) -> bool:
+        """Return whether the storage nodes lack some ticks of `file`."""
+        is_trimmed = file.name not in self._catalogue.untrimmed_files
+        return is_trimmed or file.name in self._forgotten_names or self.is_partly_trimmed(file)
+
     def _is_at_risk(self, file: ArchiveFile) -> bool:
         if file.name in self._catalogue.untrimmed_files:
-            is_irreplaceable = file.name in self._forgotten_names or self.is_partly_trimmed(file)
-            return self.has_no_usable_copy(file) and is_irreplaceable
-        return sum(map(_is_expected_back, self._pool.list_holders(file))) < self._membership.spec.replica_count
+            return self.has_no_usable_copy(file) and self._is_irreplaceable(file)
+        return sum(map(_is_repair_deferred, self._pool.list_holders(file))) < self._membership.spec.replica_count
 
     def list_drain_blockers(self, server: str) -> Iterator[str]:
         for member in self._pool.list_members():
@@ -211,7 +224,7 @@ class CopyReconciler:
         return [
             other
             for other in self._pool.views.values()
-            if other.is_current and other.member.node.server.name not in draining_servers
+            if other.is_writable and other.member.node.server.name not in draining_servers
         ]
 
     def _count_required_copies(self, view: ArchiverView) -> int:
@@ -344,9 +357,9 @@ class CopyReconciler:
         """Publish staged copies and delete needless ones. Return whether `file` needs another copy."""
         replica_count = self._membership.spec.replica_count
         intact = [view for view in holders if view.has_intact_copy(file) and not view.is_draining]
-        current = sorted((view for view in intact if view.is_current), key=lambda view: view.member.node.name)
+        current = sorted((view for view in intact if view.is_writable), key=lambda view: view.member.node.name)
         staged = [view for view in holders if view.is_current and view.copies[file.name].state is CopyState.STAGED]
-        if len(current) >= replica_count and sum(view.is_current for view in holders) > replica_count:
+        if len(current) >= replica_count and sum(view.is_writable for view in holders) > replica_count:
             self._delete_surplus_copies(file, holders, _order_by_rack_diversity(current)[:replica_count])
             return False
         is_evacuating = any(view.is_draining and self._is_leaving(view) for view in holders)
@@ -370,7 +383,7 @@ class CopyReconciler:
         tolerance_s = _UNTRIMMED_ABSENCE_TOLERANCE_S if is_untrimmed else ABSENCE_TOLERANCE_S
         # An archiver whose disk hangs in a publication stays current until its poll times out.
         staged_count = sum(_measure_silence(view) < tolerance_s for view in staged)
-        return staged_count + sum(_is_expected_back(view, tolerance_s) for view in intact) < replica_count
+        return staged_count + sum(_is_repair_deferred(view, tolerance_s) for view in intact) < replica_count
 
     def _delete_surplus_copies(self, file: ArchiveFile, holders: list[ArchiverView], kept: list[ArchiverView]) -> None:
         """The kept copies are read first. The scrub may have last read them weeks ago, and they may have decayed.
@@ -490,3 +503,9 @@ def _measure_silence(view: ArchiverView) -> float:
 
 def _is_expected_back(view: ArchiverView, tolerance_s: float = ABSENCE_TOLERANCE_S) -> bool:
     return view.is_current or _measure_silence(view) < tolerance_s
+
+
+def _is_repair_deferred(view: ArchiverView, tolerance_s: float = ABSENCE_TOLERANCE_S) -> bool:
+    if view.volume_error_time is None:
+        return _is_expected_back(view, tolerance_s)
+    return asyncio.get_running_loop().time() - view.volume_error_time < tolerance_s

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from runctl.archive_control.run.archivers import ArchiverPool, ArchiverView
 from runctl.archive_control.run.copies import CopyReconciler
+from runctl.archive_control.run.shortages import CopyShortages
 from runctl.etcd.shift_tables import ALARMS
 from runctl.frontend.clock import get_monotonic_time
 from runctl.health.disks import classify_silent_disk
@@ -18,14 +19,20 @@ from runctl.protocol.maintenance import DiskState, DiskStatus
 from runctl.reconciliation.cells import CellMonitor
 from runctl.reconciliation.servers.membership import Member, Membership
 from runctl.reconciliation.term_store import TermStore
-from runctl.transport.errors import RefusedError
 
 # Beyond the duration of one file, which is the backlog's normal age.
 _BACKLOG_TOLERANCE_FILES = 5
 _FILLING_FREE_FRACTION = 0.15
 # Bounds the size of an alarm record.
 _MAX_SUBJECT_COUNT = 1000
-_INVENTORY_CONDITION_KEYS = ("surface_filling", "archive_file_lost", "archive_copy_missing", "archive_copy_unreadable")
+_INVENTORY_CONDITION_KEYS = (
+    "surface_filling",
+    "archive_failed",
+    "archive_file_lost",
+    "archive_copy_missing",
+    "archive_copy_unreachable",
+    "archive_copy_unreadable",
+)
 
 
 class _Backlog(NamedTuple):
@@ -45,7 +52,6 @@ class ArchiveHealth:
     def __post_init__(self) -> None:
         # Each cell's latest report. Nothing of a cell is archived while it has no controller, so its backlog stays.
         self._backlogs: dict[CellId, _Backlog] = {}
-        self._are_inventories_assessed = False
 
     @property
     def _backlog_bytes(self) -> int:
@@ -58,7 +64,6 @@ class ArchiveHealth:
     def set_backlog(self, cell: CellId, byte_count: float, age_ticks: int) -> None:
         start_time = get_monotonic_time() - to_seconds(age_ticks) if age_ticks > 0 else math.inf
         self._backlogs[cell] = _Backlog(round(byte_count), start_time)
-        self._are_inventories_assessed = self._pool.has_all_inventories()
 
     def list_disks(self) -> Iterator[DiskStatus]:
         members = self._membership.list_members(NodeKind.ARCHIVER)
@@ -86,8 +91,8 @@ class ArchiveHealth:
             return DiskState.LOST
         if not member.is_alive:
             return classify_silent_disk(self._membership, member)
-        if view and view.poll_error:
-            return DiskState.FAILED if isinstance(view.poll_error, RefusedError) else DiskState.UNKNOWN
+        if view and (view.has_failed_volume or view.poll_error):
+            return DiskState.FAILED if view.has_failed_volume else DiskState.UNKNOWN
         if view and view.is_draining:
             return DiskState.DRAINING
         if view and view.report and view.free_bytes <= _FILLING_FREE_FRACTION * view.report.capacity_bytes:
@@ -98,10 +103,12 @@ class ArchiveHealth:
         """A new controller keeps each alarm of its predecessor until it can assess that condition itself."""
         conditions = {condition.key: condition for condition in self._assess_conditions()}
         unknown_keys = [] if len(self._backlogs) == len(self._membership.spec.cells) else ["archive_backlog"]
-        unknown_keys += () if self._are_inventories_assessed else _INVENTORY_CONDITION_KEYS
-        for alarm in map(self._store.mirror.get_view(ALARMS).get, unknown_keys):
-            if alarm and alarm.cleared_time is None:
-                conditions.setdefault(alarm.condition.key, alarm.condition)
+        if self._copies.shortages is None or self._copies.shortages.awaited_count:
+            unknown_keys += _INVENTORY_CONDITION_KEYS
+        for alarm in self._store.mirror.get_view(ALARMS).values.values() if unknown_keys else ():
+            for condition in (alarm.condition, *alarm.condition.consequences):
+                if alarm.cleared_time is None and condition.key in unknown_keys:
+                    conditions.setdefault(condition.key, condition)
         return list(conditions.values())
 
     def _assess_conditions(self) -> Iterator[Condition]:
@@ -127,27 +134,30 @@ class ArchiveHealth:
                 cause=f"the archivers have only {format_bytes(free_bytes)} free",
                 remedy="copy files off site (`runctl download`), then free them with `runctl release`",
             )
-        if self._pool.has_all_inventories():
-            yield from self._list_missing_copies()
+        if failed := [view for view in self._pool.views.values() if view.member.is_alive and view.has_failed_volume]:
+            servers = [view.member.node.server.name for view in failed]
+            error = failed[0].poll_error or (failed[0].report.volume_error if failed[0].report else "")
+            yield Condition(
+                key="archive_failed",
+                health=Health.HEALTHY,
+                cause=f"the archive disks of servers {format_names(servers)} have failed: {error}",
+                remedy="repair or remount each disk, or replace it once no copy is missing",
+                subjects=tuple(servers),
+            )
+        if self._copies.shortages:
+            yield from self._list_missing_copies(self._copies.shortages)
 
     def _suggest_backlog_remedy(self) -> str:
         views = self._pool.views.values()
         if silent := [view.member.node.server.name for view in views if not view.is_current]:
             return f"restore the surface link, or the archivers on {format_names(silent)}"
-        if errors := [view.report.error for view in views if view.report and view.report.error]:
+        reports = [view.report for view in views if view.report]
+        if errors := [error for report in reports if (error := report.volume_error or report.error)]:
             return f"resolve this error: {errors[0]}"
         return "see `runctl get storage`; after a dump, the backlog shrinks by itself"
 
-    def _list_missing_copies(self) -> Iterator[Condition]:
-        files = self._copies.at_risk_files
-        unheld_names = [file.name for file in files if not self._pool.list_holders(file)]
-        read_errors = {
-            name: f"on {view.member.node.server.name}, {copy.read_error}"
-            for name in unheld_names
-            for view in self._pool.views.values()
-            if (copy := view.copies.get(name)) and copy.read_error
-        }
-        if read_errors:
+    def _list_missing_copies(self, shortages: CopyShortages) -> Iterator[Condition]:
+        if read_errors := shortages.read_errors:
             yield Condition(
                 key="archive_copy_unreadable",
                 health=Health.AT_RISK,
@@ -156,8 +166,7 @@ class ArchiveHealth:
                 remedy="resolve that error, and do not release the files: their copies may be intact",
                 subjects=tuple(read_errors)[-_MAX_SUBJECT_COUNT:],
             )
-        lost_names = [name for name in unheld_names if name not in read_errors]
-        if lost_names:
+        if lost_names := shortages.lost_names:
             yield Condition(
                 key="archive_file_lost",
                 health=Health.AT_RISK,
@@ -166,18 +175,18 @@ class ArchiveHealth:
                 subjects=tuple(lost_names[-_MAX_SUBJECT_COUNT:]),
             )
         replica_count = self._membership.spec.replica_count
-        unreachable_count = sum(len(self._pool.list_holders(file)) >= replica_count for file in files)
-        if unreachable_count:
-            servers = [view.member.node.server.name for view in self._pool.views.values() if not view.is_current]
+        if unreachable_count := shortages.unconfirmed_count:
+            servers = sorted(view.member.node.server.name for view in shortages.unavailable_views)
             yield Condition(
                 key="archive_copy_unreachable",
                 health=Health.AT_RISK,
-                cause=f"the archivers on {format_names(servers)} do not answer, so their copies of "
-                f"{format_count(unreachable_count, 'archive file')} cannot be confirmed",
+                cause=f"the archivers on {format_names(servers)} do not answer or have failed, so "
+                f"{format_count(unreachable_count, 'archive file has', 'archive files have')} fewer than "
+                f"{format_count(replica_count, 'confirmed copy', 'confirmed copies')}",
                 remedy="restore the surface link, or those archivers",
                 subjects=tuple(servers),
             )
-        if missing_count := len(files) - len(unheld_names) - unreachable_count:
+        if missing_count := shortages.missing_count:
             yield Condition(
                 key="archive_copy_missing",
                 health=Health.AT_RISK,
