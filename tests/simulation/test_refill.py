@@ -4,8 +4,11 @@ import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.model.identifiers import NodeKind
+from runctl.model.leases import WriterRole
+from runctl.model.ticks import to_ticks
 from runctl.protocol.storage import CopyProgress
 from runctl.storage.copier import RangeCopier
 from runctl.storage.refill import DiskRefiller
@@ -19,11 +22,17 @@ from tests.simulation.test_storage_repair import LOG, fetch_last_extent, list_no
 from tests.simulation.virtual_cluster import add_archivers, scale_spec, use_two_cells, use_two_replicas
 
 FAULT_INTERVAL_S = 15.0
-UNREADABLE_RANGE = pytest.RaisesExc(AssertionError, match="no replica returned")
 
 
 def use_six_racks_with_few_slots(spec):
     return scale_spec(use_six_racks(spec), 6, 9)
+
+
+def use_two_disks_per_rack(spec):
+    spec = use_two_replicas(spec)
+    storage_servers = [server for server in spec.servers if NodeKind.STORAGE in server.roles]
+    added = [replace(server, name=f"{server.name}b", host=f"{server.host}b") for server in storage_servers]
+    return replace(spec, servers=(*spec.servers, *added))
 
 
 def take_snapshots(cluster, is_empty):
@@ -60,6 +69,77 @@ def test_both_disks_of_a_copyset_lose_their_data_in_turn(is_empty, outage):
     run_script(play_script, max_age_s=0.5, edit_spec=use_two_replicas)
 
 
+def find_duplicate_holders(cluster):
+    """For a tick that two writers have saved on three nodes, return those nodes, and last the one that both used.
+
+    The second is outside the nodeset of the epoch whose chunk the last one stores.
+    """
+    for shared_node in cluster.disks:
+        index = cluster.daemons[shared_node].service.log.index
+        for record in index.admissions.list_records():
+            epochs = {
+                node: location.sequence.epoch
+                for node in cluster.disks
+                if (location := cluster.daemons[node].service.log.index.find_location(record.log_id, record.start_tick))
+            }
+            stored_epoch = epochs.pop(shared_node)
+            if sorted(epochs.values()) == sorted([stored_epoch, record.epoch]):
+                first_node, second_node = sorted(epochs, key=lambda node: epochs[node] != stored_epoch)
+                leases = cluster.read_slot_record(record.log_id[0]).list_valid_leases()
+                if any(
+                    lease.epoch == stored_epoch and all(replica.node != second_node for replica in lease.nodeset)
+                    for lease in leases
+                ):
+                    return [first_node, second_node, shared_node]
+    return None
+
+
+def test_all_disks_with_a_tick_that_two_writers_have_saved_lose_their_data_in_turn():
+    async def play_script(cluster, operator):
+        for _ in faults.pause_control_plane(cluster):
+            async with asyncio.timeout(120):
+                while not (nodes := find_duplicate_holders(cluster)):
+                    # The standby takes over for a moment, and a paused storage node varies the copysets.
+                    owner = cluster.read_slot_record(cluster.random.choice(cluster.spec.slots).slot).owner.node
+                    for _ in faults.pause_nodes(cluster, [owner, cluster.random.choice(sorted(cluster.disks))]):
+                        await asyncio.sleep(0.4)
+                    await asyncio.sleep(1)
+            await restore_snapshots_in_turn(cluster, nodes, take_snapshots(cluster, is_empty=True))
+
+    run_script(play_script, edit_spec=use_six_racks_with_few_slots)
+
+
+def test_disks_that_are_in_no_nodeset_any_more_lose_their_data_in_turn():
+    async def play_script(cluster, operator):
+        nodes = await save_dump(operator)
+        # Otherwise the owner would save the dump again.
+        await asyncio.sleep(cluster.spec.ring_depth_s)
+        with patch.object(RangeCopier, "copy_ranges", side_effect=RefusedError("the test delays the repair")):
+            for _ in faults.kill_nodes(cluster, nodes):
+                await asyncio.sleep(5)
+        for _ in faults.pause_control_plane(cluster):
+            leases = [lease for slot in cluster.spec.slots_by_id for lease in cluster.read_slot_record(slot).leases]
+            active_leases = [lease for lease in leases if lease.role is not WriterRole.RETIRED]
+            assert {replica.node for lease in active_leases for replica in lease.nodeset}.isdisjoint(nodes)
+            await restore_snapshots_in_turn(cluster, nodes, take_snapshots(cluster, is_empty=True))
+
+    run_script(play_script, edit_spec=use_two_disks_per_rack)
+
+
+def test_all_nodes_restart_at_once_and_then_both_disks_of_a_copyset_lose_their_data_in_turn():
+    """No node can rejoin, because no peer is ready."""
+
+    async def play_script(cluster, operator):
+        nodes = await save_dump(operator)
+        await operator.stop_run()
+        await asyncio.sleep(3)
+        for _ in faults.pause_control_plane(cluster):
+            faults.restart_nodes(cluster, cluster.disks)
+            await restore_snapshots_in_turn(cluster, nodes, take_snapshots(cluster, is_empty=True))
+
+    run_script(play_script, edit_spec=use_two_replicas)
+
+
 def test_extents_of_dropped_leases_are_refilled_in_each_cell():
     async def play_script(cluster, operator):
         await save_dump(operator)
@@ -92,20 +172,7 @@ def test_every_rack_loses_power_and_its_data_in_turn(is_empty):
     run_script(play_script, edit_spec=use_six_racks_with_few_slots)
 
 
-@pytest.mark.parametrize(
-    "is_empty",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=UNREADABLE_RANGE,
-                reason="a node cannot tell a copy that its older disk lacks from one on the node that is down",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_empty", [True, False])
 def test_both_disks_of_a_copyset_lose_their_data_while_another_node_is_down(is_empty):
     async def play_script(cluster, operator):
         snapshots = take_snapshots(cluster, is_empty)
@@ -152,19 +219,26 @@ def test_archived_ticks_that_a_refill_has_copied_are_deleted_again():
 
 
 @pytest.mark.parametrize("is_partner_down", [False, True])
-def test_restart_with_an_intact_disk_copies_nothing(is_partner_down):
+def test_restart_with_an_intact_disk_copies_only_ticks_of_a_node_that_is_down(is_partner_down):
     """The syncs are slow enough for a scan to find appends that only one node has synced yet."""
 
     async def play_script(cluster, operator):
         cluster.disk_latencies_s.update(dict.fromkeys(cluster.disks, 0.08))
         nodes = await save_dump(operator)
         restarted_node = find_other_nodeset_member(cluster, nodes)
+        down_tick = cluster.get_present_tick() - to_ticks(1)
         for _ in faults.pause_control_plane(cluster):
             for _ in faults.cut_power(cluster, nodes[:1] if is_partner_down else []):
                 with patch.object(RangeCopier, "copy_ranges", return_value=CopyProgress(0, 0, [])) as copy_ranges:
                     faults.restart_nodes(cluster, [restarted_node])
                     await asyncio.sleep(FAULT_INTERVAL_S)
-                assert not copy_ranges.called
+                assert copy_ranges.called == is_partner_down
+                index = cluster.daemons[nodes[0]].service.log.index
+                for call in copy_ranges.call_args_list:
+                    for slot, stream, start_tick, end_tick in call.args[0].ranges:
+                        # The power loss may have cut the last appends short.
+                        end_tick = min(end_tick, down_tick)
+                        assert not index.list_missing_ranges((slot, stream), start_tick, end_tick)
 
     run_script(play_script, edit_spec=use_six_racks_with_few_slots)
 
@@ -179,7 +253,6 @@ def test_refill_does_not_start_while_a_controller_works():
     run_script(play_script, edit_spec=use_two_replicas)
 
 
-@pytest.mark.xfail(strict=True, raises=UNREADABLE_RANGE, reason="only a rejoined lease starts a refill")
 def test_control_plane_fails_after_it_has_replaced_the_leases_but_before_it_has_repaired():
     async def play_script(cluster, operator):
         snapshots = take_snapshots(cluster, is_empty=True)

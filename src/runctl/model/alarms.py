@@ -21,6 +21,7 @@ OUTAGE_KEYS = ("store_unavailable", "controller_unavailable")
 ISOLATION_KEY = "controller_isolated"
 STARVATION_KEY = "controller_starved"
 CELL_UNAVAILABLE_KEY = "cell_unavailable"
+CONTROLLER_BEHIND_KEY = "controller_behind"
 NO_CAPACITY_KEY = "slots_no_capacity"
 # Each says why the active controller does not know the state of some servers.
 VISIBILITY_KEYS = (ISOLATION_KEY, STARVATION_KEY)

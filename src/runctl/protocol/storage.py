@@ -252,6 +252,10 @@ class StorageSettings(Message):
     disk_capacity_bytes: int | None
     cluster_time: ClusterTime | None
     is_dump_size_unknown: bool = False
+    # A lease or a committed extent lists an earlier boot of the node, so its disk may still lack copies.
+    is_repair_pending: bool = True
+    # If False, the controller can neither replace leases nor commit the extents that it would repair.
+    is_store_reachable: bool = False
 
 
 class GetStorageSettings(Request[StorageSettings]):
@@ -259,3 +263,4 @@ class GetStorageSettings(Request[StorageSettings]):
 
     node: str
     logs: list[LogId]
+    boot_id: Incarnation

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from runctl.etcd.keys import CELL_RECOVERIES, CELL_TERMS, DIRECTIVES, SPEC, TermRecord
 from runctl.frontend.clock import get_monotonic_time
-from runctl.model.alarms import CELL_UNAVAILABLE_KEY
+from runctl.model.alarms import CELL_UNAVAILABLE_KEY, CONTROLLER_BEHIND_KEY
 from runctl.model.control import ControlRecord
 from runctl.model.health import Condition, Health, format_names, format_slots
 from runctl.model.identifiers import CellId, NodeKind
@@ -150,7 +150,19 @@ class CellMonitor:
         summaries = self.list_current_summaries()
         for cell in self.cell_ids:
             conditions = summaries[cell].conditions if cell in summaries else [self._describe_unavailable_cell(cell)]
+            if cell in summaries and summaries[cell].spec_revision < self._mirror.get_view(SPEC).get_revision():
+                conditions = [*conditions, self._describe_outdated_cell(cell)]
             yield from self._limit_to_included_modules(cell, conditions)
+
+    def _describe_outdated_cell(self, cell: CellId) -> Condition:
+        return Condition(
+            key=CONTROLLER_BEHIND_KEY,
+            health=Health.AT_RISK,
+            cause=f"the controller of cell {cell} has not confirmed its slots and copies for configuration "
+            f"generation {self._membership.spec.generation}",
+            remedy="check the load of its server, and its connection to the servers that have the etcd role",
+            subjects=(f"cell {cell}",),
+        )
 
     def _describe_unavailable_cell(self, cell: CellId) -> Condition:
         spec = self._membership.spec

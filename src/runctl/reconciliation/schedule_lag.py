@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from runctl.etcd.store import StoreUnavailableError
+from runctl.model.alarms import CONTROLLER_BEHIND_KEY
 from runctl.model.health import Condition, Health
 from runctl.node.signals import Signal
 from runctl.reconciliation.term_store import TermStore
@@ -52,7 +53,7 @@ class ScheduleLagMonitor:
     def list_conditions(self) -> Iterator[Condition]:
         if self._measure_lag() >= MAX_LAG_S:
             yield Condition(
-                key="controller_behind",
+                key=CONTROLLER_BEHIND_KEY,
                 health=Health.DEGRADED,
                 cause=f"{self._store.controller_name} has not received the latest change of runs, dumps or exclusions "
                 "from etcd, so it cannot confirm that the requested data is being saved",

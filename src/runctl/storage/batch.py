@@ -111,6 +111,11 @@ class CommitBatch:
                 records.append(AdmissionRecord(log_id, epoch, run[0].start_tick, run[-1].end_tick))
         return records
 
+    def add_admissions(self, records: Sequence[AdmissionRecord]) -> None:
+        """The node must hold the ticks of `records`. Nothing is added if the disk refuses run data."""
+        if not self._refusal and self._reserve_space(0, 2 * len(records) * RECORD_OVERHEAD_BYTES, Priority.RUN):
+            self._data_records += records
+
     def add_epochs(self, epochs: Mapping[SlotId, Epoch]) -> None:
         """They have the lowest priority, so that a full node does not grow."""
         if not self._refusal and self._reserve_space(0, len(epochs) * RECORD_OVERHEAD_BYTES, Priority.RUN):

@@ -171,7 +171,9 @@ class StorageDaemon:
         while True:
             logs, request_time = sorted(self.service.log.index.locations), get_monotonic_time()
             with suppress(UnreachableError, RefusedError):
-                settings = await self._link.call(GetStorageSettings(self._context.node.name, logs), SETTINGS_TIMEOUT_S)
+                request = GetStorageSettings(self._context.node.name, logs, self.service.boot_id)
+                settings = await self._link.call(request, SETTINGS_TIMEOUT_S)
+                self._refiller.accept_settings(settings)
                 space.required_dump_reserve_bytes = settings.dump_reserve_bytes
                 space.disk_capacity_bytes = settings.disk_capacity_bytes
                 space.is_dump_size_unknown = settings.is_dump_size_unknown

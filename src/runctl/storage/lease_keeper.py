@@ -42,7 +42,6 @@ class LeaseKeeper:
         # The writer and the recipient of each request in flight.
         self._calls: set[tuple[str, str]] = set()
         self._rejoin_started = Signal()
-        self._has_started_rejoin = asyncio.Event()
 
     def accept_record(self, connection: Connection, request: ShareLeases) -> LeaseStates:
         record, writer = request.record, request.record.node
@@ -69,9 +68,6 @@ class LeaseKeeper:
             all(replica.boot_id != boot_id for replica in lease.nodeset) and self._fences.is_ready(slot, lease)
             for slot, lease in self.list_leases()
         )
-
-    async def wait_for_rejoin_start(self) -> None:
-        await self._has_started_rejoin.wait()
 
     async def run(self) -> None:
         with contextlib.closing(self._peers):
@@ -108,7 +104,6 @@ class LeaseKeeper:
         elif writer not in self._rejoining_writers:
             self._rejoining_writers.add(writer)
             self._rejoin_started.notify()
-            self._has_started_rejoin.set()
 
     def _share_record(self, writer: str, group: asyncio.TaskGroup) -> None:
         if (record := self._records.get(writer)) is None:

@@ -45,8 +45,6 @@ class LogFiles:
         self.index = NodeIndex()
         self.files: dict[int, FileIndex] = {}
         self.written_bytes = 0
-        # The disk had no files at the start, not even those that every start allocates.
-        self.was_empty = False
         self._sizes: dict[str, int] = {}
         self._pending_index_sizes: dict[int, int] = {}
         self._reserve_names: list[str] = []
@@ -58,7 +56,6 @@ class LogFiles:
 
     async def load_files(self) -> None:
         self._sizes = dict(sorted((await self.disk.list_files()).items()))
-        self.was_empty = not self._sizes
         self.space.used_bytes = sum(self._sizes.values())
         await self.sample_space()
         for file_number in self._list_numbers(LOG_SUFFIX):

@@ -1,7 +1,8 @@
 """Restores the copies that this node's disk may have lost, while no controller does.
 
 A controller that works replaces every lease that lists a restarted node, and repairs the extents. So this runs only
-while the node serves a lease that it has rejoined. It ends for this boot once no copy is missing.
+while the node serves a lease that it has rejoined, or while no controller works and none has finished that repair.
+It ends for this boot once no copy is missing.
 
 A copy keeps its epoch and is no append, so it changes no fence, and a restarted node's answer still proves no absence.
 """
@@ -10,7 +11,6 @@ import asyncio
 import contextlib
 import logging
 from collections import defaultdict
-from functools import partial
 from random import Random
 
 from msgspec.structs import replace
@@ -20,12 +20,13 @@ from runctl.model.blocks import LogId, LogRange
 from runctl.model.identifiers import Epoch, NodeKind, SlotId
 from runctl.model.leases import Lease
 from runctl.model.spec import NodeSpec
-from runctl.model.ticks import MIN_TICK, TickRange, intersect_ranges
+from runctl.model.ticks import MIN_TICK, TickRange, intersect_ranges, subtract_ranges
 from runctl.node.context import NodeContext
 from runctl.protocol.rejoin import GetRefillInventory, RefillInventory
-from runctl.protocol.storage import CopyRanges, GetInventory
+from runctl.protocol.storage import CopyRanges, GetInventory, StorageSettings
 from runctl.storage.copier import RangeCopier
 from runctl.storage.lease_keeper import LeaseKeeper
+from runctl.storage.records import AdmissionRecord
 from runctl.storage.service import StorageService
 from runctl.transport.errors import TransportError
 from runctl.transport.peers import PeerPool
@@ -34,6 +35,8 @@ logger = logging.getLogger(__name__)
 
 # The time that a controller gets to replace the rejoined leases.
 START_DELAY_S = 3.0
+# Without a reply to GetStorageSettings for this long, the node assumes that no controller repairs.
+CONTROLLER_TIMEOUT_S = 4.0
 # The interval between two scans doubles while nothing can be copied.
 MIN_SCAN_INTERVAL_S = 1.0
 MAX_SCAN_INTERVAL_S = 8.0
@@ -41,8 +44,8 @@ INVENTORY_TIMEOUT_S = 2.0
 # Nodes that refill at once learn of each other's copies only from a scan.
 MAX_COPY_DURATION_S = 5.0
 
-# By log and source node.
-RefillPlan = dict[tuple[LogId, str], list[TickRange]]
+# By log, epoch and source node.
+RefillPlan = dict[tuple[LogId, Epoch, str], list[TickRange]]
 
 
 class DiskRefiller:
@@ -56,6 +59,13 @@ class DiskRefiller:
         self._copier = RangeCopier(service, self._peers)
         self._random = Random(context.incarnation)
         self._loop = asyncio.get_running_loop()
+        self._is_repair_pending = True
+        # When a controller that could commit last answered, or else when this node started.
+        self._controller_reply_time = self._loop.time()
+
+    def accept_settings(self, settings: StorageSettings) -> None:
+        if settings.is_store_reachable:
+            self._is_repair_pending, self._controller_reply_time = settings.is_repair_pending, self._loop.time()
 
     async def build_inventory(self) -> RefillInventory:
         admissions, inventory = self._service.log.index.admissions, await self._service.get_inventory(GetInventory())
@@ -65,19 +75,23 @@ class DiskRefiller:
         return RefillInventory(logs, self._lease_keeper.list_leases())
 
     async def run(self) -> None:
-        await self._lease_keeper.wait_for_rejoin_start()
+        self._controller_reply_time = self._loop.time()
         with contextlib.closing(self._peers):
             while True:
-                had_rejoined_lease = self._lease_keeper.has_rejoined_lease()
-                await asyncio.sleep(START_DELAY_S if had_rejoined_lease else MIN_SCAN_INTERVAL_S)
-                if had_rejoined_lease and await self._refill_disk():
+                was_due = self._is_refill_due()
+                await asyncio.sleep(START_DELAY_S if was_due else MIN_SCAN_INTERVAL_S)
+                if was_due and await self._refill_disk():
                     return
 
+    def _is_refill_due(self) -> bool:
+        is_controller_absent = self._loop.time() - self._controller_reply_time > CONTROLLER_TIMEOUT_S
+        return (self._is_repair_pending and is_controller_absent) or self._lease_keeper.has_rejoined_lease()
+
     async def _refill_disk(self) -> bool:
-        """Return True when no copy is missing, or False when no rejoined lease is left."""
+        """Return True when no copy is missing, or False when a controller has taken over."""
         previous_plan: RefillPlan | None = None
         was_complete, interval_s = False, MIN_SCAN_INTERVAL_S
-        while self._lease_keeper.has_rejoined_lease():
+        while self._is_refill_due():
             plan, is_complete = await self._scan_peers()
             if previous_plan is not None:
                 # An append in flight is on too few nodes as well, but not in two scans.
@@ -99,7 +113,8 @@ class DiskRefiller:
         spec, own_node = self._context.spec, self._context.node
         cell, nodes = spec.find_node_cell(own_node), {node.name: node for node in spec.list_nodes(NodeKind.STORAGE)}
         cell_names = {name for name, node in nodes.items() if spec.find_node_cell(node) == cell}
-        leased_names = {replica.node for _, lease in self._lease_keeper.list_leases() for replica in lease.nodeset}
+        own_leases = self._lease_keeper.list_leases()
+        leased_names = {replica.node for _, lease in own_leases for replica in lease.nodeset}
         names = sorted((cell_names | leased_names) & nodes.keys())
         replies = await asyncio.gather(*(self._fetch_inventory(nodes[name]) for name in names))
         silent_names = leased_names - nodes.keys()
@@ -114,18 +129,16 @@ class DiskRefiller:
             for slot, lease in reply.leases:
                 leases[slot].add(lease)
 
-        def may_copy(slot: SlotId, epoch: Epoch) -> bool:
-            """A fence finds a valid lease's ticks only in its nodeset. Committed ticks are found on any node."""
-            candidates = {replica.node for lease in leases[slot] if epoch in lease.epochs for replica in lease.nodeset}
-            if not candidates and spec.find_slot_cell(slot) == cell:
-                candidates = cell_names
-            # A silent node may have the copy that seems to be missing, and most restarts lose nothing.
-            return own_node.name in candidates and (self._service.log.was_empty or not candidates & silent_names)
-
+        # A silent node may have the copy that seems to be missing. But an older disk looks the same, so it is copied.
         plan: RefillPlan = {}
         for log_id, log_holders in holders.items():
-            sources = plan_refill(log_holders, own_node.server.rack, spec.replica_count, partial(may_copy, log_id[0]))
-            plan |= {(log_id, source): ranges for source, ranges in sources.items()}
+            slot = log_id[0]
+            sources = plan_refill(log_holders, own_node.name, own_node.server.rack, spec.replica_count, leases[slot])
+            for (epoch, source), ranges in sources.items():
+                # Of another cell, only the nodesets of this node's leases have been asked.
+                is_leased = any(slot == own_slot and epoch in lease.epochs for own_slot, lease in own_leases)
+                if is_leased or spec.find_slot_cell(slot) == cell:
+                    plan[log_id, epoch, source] = ranges
             await asyncio.sleep(0)
         return plan, not silent_names
 
@@ -140,12 +153,13 @@ class DiskRefiller:
     async def _copy_ranges(self, plan: RefillPlan) -> bool:
         """Copy for half of the time, in random order, and leave room for a dump. Return whether anything was copied."""
         deadline, copied_ticks = self._loop.time() + MAX_COPY_DURATION_S, 0
-        for log_id, source in self._random.sample(list(plan), len(plan)):
-            ranges = [LogRange(*log_id, *tick_range) for tick_range in plan[log_id, source]]
+        for (log_id, epoch, source), planned_ranges in self._random.sample(list(plan.items()), len(plan)):
+            ranges = [LogRange(*log_id, *tick_range) for tick_range in planned_ranges]
             sources = [self._context.spec.nodes_by_name[source].address]
             while ranges and self._service.log.space.has_room_for_dump and (start_time := self._loop.time()) < deadline:
                 try:
                     progress = await self._copier.copy_ranges(CopyRanges(ranges, sources))
+                    await self._record_admissions(log_id, epoch, planned_ranges)
                 except TransportError as error:
                     logger.warning("cannot refill slot=%d stream=%s from source=%s: %s", *log_id, source, error)
                     break
@@ -155,3 +169,14 @@ class DiskRefiller:
         if copied_ticks:
             logger.info("restored the missing copies of %d ticks without a controller", copied_ticks)
         return copied_ticks > 0
+
+    async def _record_admissions(self, log_id: LogId, epoch: Epoch, ranges: list[TickRange]) -> None:
+        """Record that `epoch` has appended the held ticks of `ranges`, whose chunks may be those of another epoch."""
+        index = self._service.log.index
+        other_ranges = [
+            (held.start_tick, held.end_tick) for held in index.describe_log(log_id).held if held.epoch != epoch
+        ]
+        admitted_ranges = index.admissions.list_ranges(log_id, MIN_TICK).get(epoch, [])
+        unrecorded = subtract_ranges(intersect_ranges(ranges, other_ranges), admitted_ranges)
+        if records := [AdmissionRecord(log_id, epoch, *tick_range) for tick_range in unrecorded]:
+            await self._service.committer.submit_write(lambda batch: batch.add_admissions(records))

@@ -211,7 +211,7 @@ class CellTerm(ActiveTerm):
         self.router.add(CheckDeclareLost, repair.lost_nodes.check_declaration)
         self.router.add(
             GetStorageSettings,
-            lambda _, request: build_storage_settings(membership, store, slots, self._clock, request),
+            lambda _, request: build_storage_settings(membership, store, slots, self._clock, repair, request),
         )
         return repair
 

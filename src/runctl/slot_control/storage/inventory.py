@@ -10,7 +10,7 @@ import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable
-from itertools import chain, pairwise
+from itertools import chain, pairwise, product
 
 from runctl.etcd.extent_pages import ExtentPage
 from runctl.etcd.keys import DIRECTIVES, EXTENTS, SPEC, parse_log_key
@@ -46,10 +46,14 @@ class InventoryTracker:
         self._on_stale = on_stale
         self._snapshot = self._build_snapshot()
         self._is_snapshot_outdated = False
+        # The snapshot with which `_invalid_copysets` was last computed.
+        self._checked_snapshot = self._snapshot
         self._answers: dict[LogId, dict[str, NodeAnswer]] = {}
         # The logs that a node has received ticks of during this refresh. Its inventory may predate them.
         self._copied: set[tuple[LogId, str]] = set()
         self._logs_by_copyset: dict[tuple[StorageReplica, ...], Counter[LogId]] = {}
+        # For each replica that committed extents list, the number of its copysets.
+        self.copyset_counts: Counter[StorageReplica] = Counter()
         self._invalid_copysets: set[tuple[StorageReplica, ...]] = set()
         self._stale_logs: set[LogId] = set()
         self._refreshing_logs: set[LogId] = set()
@@ -116,15 +120,19 @@ class InventoryTracker:
         return sum(extent.replicas in copysets for extent in chain.from_iterable(extents))
 
     def list_unverified_copies(self) -> list[tuple[LogId, str]]:
-        """Return the copies on failed or restarted nodes that no refresh has assessed yet, so health need not wait."""
-        logs = self._stale_logs | self._refreshing_logs
-        return [
-            (log, replica.node)
-            for copyset in self._invalid_copysets
-            for replica in copyset
-            if not self.snapshot.is_working(replica)
-            for log in logs.intersection(self._logs_by_copyset[copyset])
-        ]
+        """Return the copies that may be missing and that no refresh has assessed yet, so health need not wait.
+
+        The node is "" if all listed replicas work, but are too few for the present configuration.
+        """
+        snapshot, logs = self.snapshot, self._stale_logs | self._refreshing_logs
+        copies: list[tuple[LogId, str]] = []
+        is_checked = snapshot is self._checked_snapshot
+        for copyset in self._invalid_copysets if is_checked else self._logs_by_copyset:
+            nodes = [replica.node for replica in copyset if not snapshot.is_working(replica)]
+            if nodes or not snapshot.has_enough_copies(copyset):
+                listed_logs = self._logs_by_copyset[copyset].keys()
+                copies += product(listed_logs & logs if is_checked else listed_logs, nodes or [""])
+        return copies
 
     def list_damaged_logs(self) -> set[LogId]:
         reports = [self._membership.members[node].storage_report for node in self.snapshot.nodes]
@@ -222,6 +230,8 @@ class InventoryTracker:
     def _index_page(self, key: str, old_page: ExtentPage | None, new_page: ExtentPage | None) -> None:
         log, old_extents, new_extents = parse_log_key(EXTENTS, key), set(old_page or ()), set(new_page or ())
         for extent in sorted(new_extents - old_extents):
+            if extent.replicas not in self._logs_by_copyset:
+                self.copyset_counts.update(extent.replicas)
             self._logs_by_copyset.setdefault(extent.replicas, Counter())[log] += 1
         copysets = {extent.replicas for extent in new_extents - old_extents}
         if invalid_copysets := [copyset for copyset in copysets if not self.snapshot.is_valid_copyset(copyset)]:
@@ -234,6 +244,7 @@ class InventoryTracker:
                 del counts[log]
             if not counts:
                 del self._logs_by_copyset[extent.replicas]
+                self.copyset_counts -= Counter(extent.replicas)
                 self._invalid_copysets.discard(extent.replicas)
 
     def _build_snapshot(self) -> StorageSnapshot:
@@ -249,10 +260,11 @@ class InventoryTracker:
     def _queue_copyset_check(self, *_: object) -> None:
         """Health depends on the check, so it is more urgent than the repair that follows it."""
         self._is_snapshot_outdated = True
+        self.version += 1
         self._work.add_item(self._check_copysets, None, WorkPriority.FENCES)
 
     def _check_copysets(self, _key: None) -> None:
-        snapshot = self.snapshot
+        snapshot = self._checked_snapshot = self.snapshot
         self._invalid_copysets = {
             copyset for copyset in self._logs_by_copyset if not snapshot.is_valid_copyset(copyset)
         }

@@ -11,6 +11,7 @@ left unsettled, a timer repeats the pass for those logs. A cluster with nothing 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -19,7 +20,7 @@ from runctl.model.blocks import LogId, LogRange
 from runctl.model.extents import Extent, StorageReplica, list_extent_ranges, replace_extents
 from runctl.model.formatting import format_count
 from runctl.model.health import format_slots
-from runctl.model.identifiers import NodeKind, SlotId
+from runctl.model.identifiers import Incarnation, NodeKind, SlotId
 from runctl.model.leases import SlotRecord
 from runctl.model.spec import list_server_nodes
 from runctl.model.ticks import MAX_TICK, MIN_TICK, Tick, floor_to_grid, to_ticks
@@ -64,7 +65,7 @@ class RepairReconciler:
         self.lost_nodes = LostNodeHandler(
             store, membership, slots, tracker, self._list_archived_ranges, self._list_leased_slots
         )
-        self.list_conditions = CopyConditionCache(membership, tracker).list_conditions
+        self.list_conditions = CopyConditionCache(membership, tracker, slots).list_conditions
         for slot, record in slots.records.items():
             self._index_leases(SlotRecord(slot), record)
         slots.record_listeners.append(self._index_leases)
@@ -81,6 +82,11 @@ class RepairReconciler:
             yield f"it is in the nodesets of slots {format_slots(slots)}"
         if extent_count := sum(map(self._tracker.count_required_extents, nodes)):
             yield f"it holds {format_count(extent_count, 'extent')}"
+
+    def is_earlier_boot_listed(self, node: str, boot_id: Incarnation) -> bool:
+        """Return whether a lease or a committed extent lists `node` with another boot ID than `boot_id`."""
+        replicas = chain(self._slots_by_replica, self._tracker.copyset_counts)
+        return any(replica.node == node and replica.boot_id != boot_id for replica in replicas)
 
     def _index_leases(self, old: SlotRecord, new: SlotRecord) -> None:
         if old.leases == new.leases:

@@ -135,6 +135,11 @@ class StorageSnapshot:
     def is_working(self, replica: StorageReplica) -> bool:
         return replica.node in self.nodes and self.nodes[replica.node].boot_id == replica.boot_id
 
+    def has_enough_copies(self, replicas: Collection[StorageReplica]) -> bool:
+        """Return whether the working `replicas` are in `replica_count` failure domains."""
+        nodes = [self.nodes[replica.node] for replica in replicas if self.is_working(replica)]
+        return len({get_failure_domain(node, self._separates_rows) for node in nodes}) >= self._replica_count
+
     def is_valid_copyset(self, replicas: Collection[StorageReplica]) -> bool:
         nodes = [self.nodes[replica.node] for replica in replicas if self.is_working(replica)]
         domains = {get_failure_domain(node, self._separates_rows) for node in nodes if can_keep_copies(node)}

@@ -11,6 +11,7 @@ from runctl.reconciliation.servers.membership import Member, Membership
 from runctl.reconciliation.servers.storage_nodes import compute_required_reserve
 from runctl.reconciliation.term_store import TermStore
 from runctl.slot_control.state.table import SlotTable
+from runctl.slot_control.storage.repair import RepairReconciler
 from runctl.transport.errors import RefusedError
 
 
@@ -28,7 +29,12 @@ def _compute_borrowers_reserve(spec: ClusterSpec, loans: Loans, node: str) -> in
 
 
 def build_storage_settings(
-    membership: Membership, store: TermStore, slots: SlotTable, clock: DetectorClock, request: GetStorageSettings
+    membership: Membership,
+    store: TermStore,
+    slots: SlotTable,
+    clock: DetectorClock,
+    repair: RepairReconciler,
+    request: GetStorageSettings,
 ) -> StorageSettings:
     spec, loans = membership.home_spec, store.mirror.get_view(LOANS).get() or {}
     node = spec.nodes_by_name.get(request.node)
@@ -39,7 +45,15 @@ def build_storage_settings(
     reserve_bytes += _compute_borrowers_reserve(membership.cluster_spec, loans, node.name)
     # Any cell may borrow the node.
     is_dump_size_unknown = membership.cluster_spec.is_dump_size_unknown
-    return StorageSettings(trims, reserve_bytes, node.disk_capacity_bytes, clock.get_time(), is_dump_size_unknown)
+    return StorageSettings(
+        trims,
+        reserve_bytes,
+        node.disk_capacity_bytes,
+        clock.get_time(),
+        is_dump_size_unknown,
+        is_repair_pending=repair.is_earlier_boot_listed(request.node, request.boot_id),
+        is_store_reachable=store.is_reachable,
+    )
 
 
 def send_data_link_peers(spec: ClusterSpec, member: Member) -> None:
