@@ -16,14 +16,15 @@ The peers' inventories show which ticks lack a copy. And a copy needs no commit:
 | Copy all that the nodeset holds | Rejected by estimate: 2.5 times the node's share, after every restart. |
 | Count the copies in the peers' inventories | Chosen. It has no state, so it resumes after another restart, and it treats empty, older and damaged disks alike. |
 
-The rule: **a restarted node copies the ticks that no epoch has on `replica_count` racks.** `log/refill.py` decides, and `storage/refill.py` uses repair's transfer.
+The rule: **a restarted node copies the ticks that an epoch has on fewer than `replica_count` racks.** The first rule, which let any one epoch's copies suffice, [lost data](bugs/refill-skips-duplicated-ticks.md). `log/refill.py` decides, and `storage/refill.py` uses repair's transfer.
 
 | Detail | Reason |
 |---|---|
 | Copies count by epoch, with the admissions | A failover leaves a stray copy under another epoch. If it counted, two wipes could leave only that one, in another nodeset. |
-| A valid lease's ticks are copied only into its nodeset | Its fence asks no other node. Other ticks may go to any node of their cell. |
+| A member of a valid lease's nodeset counts only the copies in it | Its fence asks no other node. Other nodes copy too, because repair may have made them replicas. |
+| A copy of another epoch's chunk gets an admission | Otherwise the epoch would never count as restored, and a fence could omit the tick. |
 | A tick must be missing in two scans | An append in flight is on one node too. With one scan, a node with an intact disk copied some. |
-| Unless its disk had no files, a node waits until all that could hold the tick have answered | Without this, a node with an intact disk copied the data of a peer that was only down. |
+| A node does not wait for a silent peer | At first it did, unless its disk had no files. But an older disk looks like an intact one, so two rollbacks beside a failed node lost data. |
 | Half of the time, after the appends, and only while a dump would still fit | Capture comes first. |
 | Logs in random order, and a new scan after 5 s | Nodes that refill at once would otherwise all copy the same ticks. |
 
@@ -33,9 +34,14 @@ The rule: **a restarted node copies the ticks that no epoch has on `replica_coun
 |---|---|
 | No connection to a controller | Rejected. A controller without etcd stays connected, and in a cold start every node would ask every other. |
 | The disk is empty | Rejected. It misses rollbacks. |
-| The node still serves a rejoined lease after 3 s | Chosen. A controller that works replaces such a lease, and a cold start has no rejoin. |
+| The node still serves a rejoined lease after 3 s | Chosen. A controller that works replaces such a lease. Alone, it missed an outage in the middle of a repair, and every node that rejoins no lease. |
+| Every outage of the control plane | Rejected. Every node would ask every other when the cluster is weakest. |
+| No controller with etcd has answered for 7 s, and the last one said that a lease or extent lists an earlier boot of the node, or none has answered this boot | Added. A node whose repair has finished stays quiet in an outage. |
 
-A cluster in which no storage node restarts sends no new message and has no new timer. A restart with an intact disk costs two inventories of each node of the cell, if no controller reacts in 3 s.
+A restart with an intact disk costs two inventories of each node of the cell, if no controller reacts in time. So does a cold start whose controllers take over 7 s.
+
+If another node is down meanwhile, the restarted node also copies that node's data, as repair would. That takes up to half of its time, and space until the ticks are archived, but always leaves room for a dump.
+The test that forbade this copy could not hold together with the test of an older disk, so it now checks that nothing else is copied. A bound from the disk's newest tick was considered, but repair and look-backs write old ticks at any time.
 
 ## The invariants
 
@@ -63,8 +69,7 @@ older disk's archived ticks are copied once more. The next controller has them d
 
 ## What stays open
 
-A second lost disk can still destroy data during a refill, and in these cases. The first two have expected failures.
+A second lost disk destroys data if it has the last copy before the refill has ended. A refill pauses while its disk has no room for a dump.
 
-- **An older disk, while another node is down.** The copy that seems to be missing may be on that node. Copying anyway passes the test, but then every restart beside a failed rack would copy that rack's data during the outage. The refill starts when the node returns.
-- **The control plane fails during its own repair,** after it has replaced the leases. The node then has no rejoined lease. Scanning at every outage would cover it, but makes every node ask every other when the cluster is weakest.
-- **A node that rejoins no lease,** because it is in no nodeset, or more than two racks have restarted at once. A lent node refills another cell's ticks only while their lease is valid.
+A node refills another cell's ticks only while it is in a nodeset of that cell. After a restart it has no other evidence of a loan. Copying without that evidence would put ticks where their cell's controller
+does not search, and the true replicas would count those copies. So a lent disk that has left all of the borrower's nodesets, but has not been evacuated yet, is not refilled. `tests/simulation/test_refill.py` has an expected failure.

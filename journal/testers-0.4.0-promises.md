@@ -140,4 +140,4 @@ second outage did not run.
 **The cause is not established.** The traces show that epochs 1 and 1,000,001 had both saved each of the three ticks that the archiver's errors name. The refill skips a tick that *any* epoch has on two racks. So it may have skipped the committed
 copies, while reads and repair did not use the other epoch's. The bytes may thus have survived, but the disks were not examined.
 
-This contradicts the refill in [the guarantees](../docs/guarantees.md#what-costs-no-data), and matches none of the cases in the known issues. It was seen in one trial of one, has no control without the trigger, and has no test yet.
+This contradicts the refill in [the guarantees](../docs/guarantees.md#what-costs-no-data), and matches none of the cases in the known issues. It was seen in one trial of one, and had no control without the trigger. A loss with the same symptom was [reproduced and fixed later](bugs/refill-skips-duplicated-ticks.md).

@@ -1,19 +1,22 @@
 """Storage nodes return with empty or older disks, one after the other, while no controller can repair."""
 
 import asyncio
+from collections import defaultdict
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from runctl.log.refill import collect_epoch_ranges, list_common_ranges
 from runctl.model.identifiers import NodeKind
-from runctl.model.leases import WriterRole
-from runctl.model.ticks import to_ticks
+from runctl.model.ticks import MIN_TICK, clip_ranges, subtract_ranges, to_ticks
+from runctl.protocol.queries import MoveSlots
 from runctl.protocol.storage import CopyProgress
 from runctl.storage.copier import RangeCopier
 from runctl.storage.refill import DiskRefiller
 from runctl.transport.errors import RefusedError
 from tests.simulation import faults
+from tests.simulation.lending import divide_into_cells, run_lending_script
 from tests.simulation.restarts import list_rack_nodes
 from tests.simulation.scenario import run_script, wait_until
 from tests.simulation.test_lease_succession import cut_store
@@ -50,6 +53,11 @@ async def restore_snapshots_in_turn(cluster, nodes, snapshots):
     for node in nodes:
         restart_with_disk(cluster, node, snapshots[node])
         await asyncio.sleep(FAULT_INTERVAL_S)
+
+
+def list_leased_nodes(cluster, slots):
+    leases = [lease for slot in slots for lease in cluster.read_slot_record(slot).list_valid_leases()]
+    return {replica.node for lease in leases for replica in lease.nodeset}
 
 
 def find_other_nodeset_member(cluster, nodes):
@@ -94,6 +102,21 @@ def find_duplicate_holders(cluster):
     return None
 
 
+def list_unreplicated_ranges(cluster, log_id, end_tick):
+    """Return the ticks before `end_tick` that an epoch has on only one node, counting its admissions."""
+    range_lists = defaultdict(list)
+    for node in cluster.disks:
+        index = cluster.daemons[node].service.log.index
+        inventory = replace(index.describe_log(log_id), admitted=index.admissions.list_ranges(log_id, MIN_TICK))
+        for epoch, ranges in collect_epoch_ranges(inventory).items():
+            range_lists[epoch].append(clip_ranges(ranges, MIN_TICK, end_tick))
+    return [
+        tick_range
+        for lists in range_lists.values()
+        for tick_range in subtract_ranges(list_common_ranges(lists, 1), list_common_ranges(lists, 2))
+    ]
+
+
 def test_all_disks_with_a_tick_that_two_writers_have_saved_lose_their_data_in_turn():
     async def play_script(cluster, operator):
         for _ in faults.pause_control_plane(cluster):
@@ -104,7 +127,10 @@ def test_all_disks_with_a_tick_that_two_writers_have_saved_lose_their_data_in_tu
                     for _ in faults.pause_nodes(cluster, [owner, cluster.random.choice(sorted(cluster.disks))]):
                         await asyncio.sleep(0.4)
                     await asyncio.sleep(1)
+            end_tick = cluster.get_present_tick()
             await restore_snapshots_in_turn(cluster, nodes, take_snapshots(cluster, is_empty=True))
+            for log_id in {log_id for node in nodes for log_id in cluster.daemons[node].service.log.index.locations}:
+                assert not list_unreplicated_ranges(cluster, log_id, end_tick)
 
     run_script(play_script, edit_spec=use_six_racks_with_few_slots)
 
@@ -118,9 +144,7 @@ def test_disks_that_are_in_no_nodeset_any_more_lose_their_data_in_turn():
             for _ in faults.kill_nodes(cluster, nodes):
                 await asyncio.sleep(5)
         for _ in faults.pause_control_plane(cluster):
-            leases = [lease for slot in cluster.spec.slots_by_id for lease in cluster.read_slot_record(slot).leases]
-            active_leases = [lease for lease in leases if lease.role is not WriterRole.RETIRED]
-            assert {replica.node for lease in active_leases for replica in lease.nodeset}.isdisjoint(nodes)
+            assert list_leased_nodes(cluster, cluster.spec.slots_by_id).isdisjoint(nodes)
             await restore_snapshots_in_turn(cluster, nodes, take_snapshots(cluster, is_empty=True))
 
     run_script(play_script, edit_spec=use_two_disks_per_rack)
@@ -264,3 +288,40 @@ def test_control_plane_fails_after_it_has_replaced_the_leases_but_before_it_has_
             await restore_snapshots_in_turn(cluster, nodes[1:], snapshots)
 
     run_script(play_script, edit_spec=use_two_replicas)
+
+
+@pytest.mark.parametrize(
+    "is_loan_ending",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.RaisesExc(AssertionError, match="no replica returned"),
+                reason="a restarted node that is in no nodeset of another cell cannot know that it was on loan",
+            ),
+        ),
+    ],
+)
+def test_lent_disks_with_extents_of_dropped_leases_lose_their_data_in_turn(is_loan_ending):
+    async def play_script(cluster, operator):
+        own_disks = [disk for name, disk in cluster.disks.items() if name.startswith("storage-s0")]
+        total_bytes = own_disks[0].total_bytes
+        for disk in own_disks:
+            disk.total_bytes = disk.used_bytes
+        await asyncio.sleep(10)
+        nodes = await save_dump(operator)
+        assert all(node.startswith("storage-s1") for node in nodes)
+        with patch.object(RangeCopier, "copy_ranges", side_effect=RefusedError("the test delays the evacuation")):
+            if is_loan_ending:
+                for disk in own_disks:
+                    disk.total_bytes = total_bytes
+                await wait_until(lambda: not list_leased_nodes(cluster, range(3)).intersection(nodes), 60)
+            else:
+                await operator.controller.call(MoveSlots([0], None, "operator"))
+                await asyncio.sleep(5)
+        for _ in faults.pause_control_plane(cluster):
+            await restore_snapshots_in_turn(cluster, nodes, take_snapshots(cluster, is_empty=True))
+
+    run_lending_script(play_script, edit_spec=lambda spec: divide_into_cells(use_two_replicas(spec), (2, 2)))

@@ -111,9 +111,13 @@ class DiskRefiller:
     async def _scan_peers(self) -> tuple[RefillPlan, bool]:
         """Return what this node should copy, and whether every peer has answered."""
         spec, own_node = self._context.spec, self._context.node
-        cell, nodes = spec.find_node_cell(own_node), {node.name: node for node in spec.list_nodes(NodeKind.STORAGE)}
-        cell_names = {name for name, node in nodes.items() if spec.find_node_cell(node) == cell}
-        own_leases = self._lease_keeper.list_leases()
+        nodes, own_leases = (
+            {node.name: node for node in spec.list_nodes(NodeKind.STORAGE)},
+            self._lease_keeper.list_leases(),
+        )
+        # A lease of another cell shows that this node is on loan, so that cell's controller will search it.
+        cells = {spec.find_node_cell(own_node), *(spec.find_slot_cell(slot) for slot, _ in own_leases)}
+        cell_names = {name for name, node in nodes.items() if spec.find_node_cell(node) in cells}
         leased_names = {replica.node for _, lease in own_leases for replica in lease.nodeset}
         names = sorted((cell_names | leased_names) & nodes.keys())
         replies = await asyncio.gather(*(self._fetch_inventory(nodes[name]) for name in names))
@@ -132,13 +136,11 @@ class DiskRefiller:
         # A silent node may have the copy that seems to be missing. But an older disk looks the same, so it is copied.
         plan: RefillPlan = {}
         for log_id, log_holders in holders.items():
-            slot = log_id[0]
-            sources = plan_refill(log_holders, own_node.name, own_node.server.rack, spec.replica_count, leases[slot])
-            for (epoch, source), ranges in sources.items():
-                # Of another cell, only the nodesets of this node's leases have been asked.
-                is_leased = any(slot == own_slot and epoch in lease.epochs for own_slot, lease in own_leases)
-                if is_leased or spec.find_slot_cell(slot) == cell:
-                    plan[log_id, epoch, source] = ranges
+            if spec.find_slot_cell(slot := log_id[0]) in cells:
+                sources = plan_refill(
+                    log_holders, own_node.name, own_node.server.rack, spec.replica_count, leases[slot]
+                )
+                plan |= {(log_id, epoch, source): ranges for (epoch, source), ranges in sources.items()}
             await asyncio.sleep(0)
         return plan, not silent_names
 
