@@ -18,7 +18,7 @@ from runctl.storage.service import StorageService
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.store import RemoteStore
 from tests.simulation.test_storage_repair import LOG
-from tests.simulation.virtual_cluster import build_spec
+from tests.simulation.virtual_cluster import CONTROLLER_KINDS, build_spec
 
 
 def use_two_replicas_on_five_racks(spec):
@@ -38,8 +38,9 @@ def list_replicated_ranges(cluster, copy_count):
 async def check_health_until_repaired(cluster, operator, saved_ranges):
     async with asyncio.timeout(20):
         while True:
-            report = await operator.controller.call(GetHealth())
-            if report.observed_generation == 2 and compute_health(report.conditions) is Health.HEALTHY:
+            # A standby replaces a run controller whose watch is delayed, and then waits for the cell again.
+            report = await operator.controller.call(GetHealth(spec_generation=2), 5.0)
+            if compute_health(report.conditions) is Health.HEALTHY:
                 break
             await asyncio.sleep(0.002)
     missing = subtract_ranges(saved_ranges, list_replicated_ranges(cluster, 3))
@@ -69,7 +70,8 @@ def test_health_waits_for_the_third_copy(is_committed):
     run_health_script(play_script, edit_spec=use_two_replicas_on_five_racks)
 
 
-def test_summary_of_a_cell_that_has_not_seen_the_new_count_confirms_nothing(monkeypatch):
+@pytest.mark.parametrize("cells", [[FIRST_CELL], CONTROLLER_KINDS])
+def test_controller_that_has_not_seen_the_new_count_confirms_nothing(monkeypatch, cells):
     watch_range, resume_times = RemoteStore.watch_range, {}
 
     async def watch_with_delay(store, *arguments):
@@ -82,7 +84,8 @@ def test_summary_of_a_cell_that_has_not_seen_the_new_count_confirms_nothing(monk
         await operator.start_run()
         await asyncio.sleep(2)
         saved_ranges = list_replicated_ranges(cluster, 2)
-        resume_times[cluster.get_active_term(FIRST_CELL).store.etcd] = cluster.loop.time() + 3
+        for cell in cells:
+            resume_times[cluster.get_active_term(cell).store.etcd] = cluster.loop.time() + 3
         raise_replica_count(cluster)
         await check_health_until_repaired(cluster, operator, saved_ranges)
 

@@ -9,6 +9,7 @@ import asyncio
 from msgspec.structs import replace
 
 from runctl.api_server.context import ApiContext
+from runctl.etcd.keys import SPEC
 from runctl.model.health import Condition, Health
 from runctl.model.timing import derive_timing
 from runctl.protocol.queries import GetHealth, HealthReport
@@ -20,9 +21,11 @@ async def fetch_health_report(context: ApiContext, schedule_version: int, timeou
     `schedule_version` is the newest that the caller has read. A controller that stays behind it reports `degraded`.
     """
     loop, max_age_s = asyncio.get_running_loop(), 2 * derive_timing(context.spec).progress_interval_s
+    spec = context.mirror.get_view(SPEC).get()
+    request = GetHealth(schedule_version, spec.generation if spec else 0)
     for _ in range(2):
         request_time = loop.time()
-        report = await context.controller.call(GetHealth(schedule_version), timeout_s)
+        report = await context.controller.call(request, timeout_s)
         if (age_s := loop.time() - request_time) <= max_age_s:
             return report
     condition = Condition(

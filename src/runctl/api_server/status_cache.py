@@ -130,11 +130,12 @@ class StatusCache:
                 self._health_fetch.join_fetch()
 
     def _get_health_inputs(self) -> object:
-        """Return the fields of the control record that conditions are derived from.
+        """Return the generation and the fields of the control record that conditions are derived from.
 
         Run state is not among them, so no request waits for the controller while it is busy with a transition.
         """
-        return self._control and (self._control.exclusions, self._control.muted_sources)
+        control = self._control
+        return self._context.spec.generation, control and (control.exclusions, control.muted_sources)
 
     async def _fetch_control(self) -> None:
         """Leave no record, so that the run state is `unknown`, if the store may be older than the cluster."""

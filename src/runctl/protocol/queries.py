@@ -41,6 +41,8 @@ class HealthReport(Message, kw_only=True):
 class GetHealth(Request[HealthReport]):
     # The newest version of the schedule that the caller has read from etcd.
     schedule_version: int = 0
+    # The same for the configuration. A controller that lacks it does not report `healthy`.
+    spec_generation: int = 0
 
 
 class SlotStatus(Struct, kw_only=True):

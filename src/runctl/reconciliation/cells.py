@@ -46,6 +46,16 @@ class ReceivedSummary(NamedTuple):
     build_time: float
 
 
+def describe_outdated_controller(subject: str, spec_generation: int) -> Condition:
+    return Condition(
+        key=CONTROLLER_BEHIND_KEY,
+        health=Health.AT_RISK,
+        cause=f"the controller of {subject} has not confirmed generation {spec_generation} of the configuration",
+        remedy="check the load of its server, and its connection to the servers that have the etcd role",
+        subjects=(subject,),
+    )
+
+
 class CellMonitor:
     """Call `run` in a task."""
 
@@ -120,16 +130,20 @@ class CellMonitor:
     def find_active_server(self, cell: CellId) -> str | None:
         return self._received[cell].sender.server.name if cell in self.list_current_summaries() else None
 
-    async def wait_for_summaries(self) -> None:
-        """Wait out a cell's election, or its delay in seeing a command. An unknown cell delays nothing."""
+    async def wait_for_summaries(self, spec_generation: int = 0) -> None:
+        """Wait out a cell's election, or its delay in seeing a command. An unknown cell delays nothing.
+
+        `spec_generation` is one that the caller has seen, and that this controller may not have received yet.
+        """
         deadline = get_monotonic_time() + MAX_ELECTION_WAIT_S
         for cell in self.cell_ids:
             entry = self._received.get(cell)
             expiry_time = (
                 entry.build_time + self._get_fresh_age() if entry else self._start_time
             ) + MAX_ELECTION_WAIT_S
-            if not self._is_fresh(cell) and (timeout_s := min(deadline, expiry_time) - get_monotonic_time()) > 0:
-                await self._changed.wait_until(partial(self._is_fresh, cell), timeout_s + MIN_TIMER_DELAY_S)
+            is_fresh = partial(self._is_fresh, cell, spec_generation)
+            if not is_fresh() and (timeout_s := min(deadline, expiry_time) - get_monotonic_time()) > 0:
+                await self._changed.wait_until(is_fresh, timeout_s + MIN_TIMER_DELAY_S)
 
     async def call_cell(self, cell: CellId, request: Request[ReplyT]) -> ReplyT:
         """Call `cell` on behalf of a client, which gets a refusal that names the cell if it does not answer."""
@@ -151,18 +165,9 @@ class CellMonitor:
         for cell in self.cell_ids:
             conditions = summaries[cell].conditions if cell in summaries else [self._describe_unavailable_cell(cell)]
             if cell in summaries and summaries[cell].spec_revision < self._mirror.get_view(SPEC).get_revision():
-                conditions = [*conditions, self._describe_outdated_cell(cell)]
+                outdated = describe_outdated_controller(f"cell {cell}", self._membership.spec.generation)
+                conditions = [*conditions, outdated]
             yield from self._limit_to_included_modules(cell, conditions)
-
-    def _describe_outdated_cell(self, cell: CellId) -> Condition:
-        return Condition(
-            key=CONTROLLER_BEHIND_KEY,
-            health=Health.AT_RISK,
-            cause=f"the controller of cell {cell} has not confirmed its slots and copies for configuration "
-            f"generation {self._membership.spec.generation}",
-            remedy="check the load of its server, and its connection to the servers that have the etcd role",
-            subjects=(f"cell {cell}",),
-        )
 
     def _describe_unavailable_cell(self, cell: CellId) -> Condition:
         spec = self._membership.spec
@@ -215,10 +220,11 @@ class CellMonitor:
     def _get_fresh_age(self) -> float:
         return 2 * self._membership.timing.summary_interval_s + STALL_TOLERANCE_S
 
-    def _is_fresh(self, cell: CellId) -> bool:
+    def _is_fresh(self, cell: CellId, spec_generation: int) -> bool:
         entry = self._received.get(cell)
         return (
             entry is not None
+            and self._membership.spec.generation >= spec_generation
             and get_monotonic_time() - entry.build_time <= self._get_fresh_age()
             and entry.summary.control_revision >= self._exclusions_revision
             and entry.summary.spec_revision >= self._mirror.get_view(SPEC).get_revision()

@@ -107,6 +107,15 @@ def test_health_is_fetched_again_after_an_exclusion_or_a_mute_but_not_after_a_tr
         assert api.health_request_count == expected_count
 
 
+def test_health_is_fetched_again_after_an_apply(api, monkeypatch):
+    monkeypatch.setattr(status_cache, "derive_timing", lambda _: SimpleNamespace(progress_interval_s=3600))
+    generation = api.client.get_status().generation
+    api.conditions = [Condition(key="storage_copy_missing", health=Health.AT_RISK, cause="no copy", remedy="none")]
+    api.apply_edit(lambda config: config.update(ring_depth_s=20))
+    wait_until(lambda: api.client.get_status().generation > generation)
+    assert api.client.get_status().health is Health.AT_RISK
+
+
 def test_status_and_alarms_name_each_outage_and_recover(api):
     store_control(api, build_running_control(7))
     api.stop_controller()

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 from runctl.frontend.clock import DetectorClock
 from runctl.health.run.capture_totals import compute_capture_rate
 from runctl.model.followers import FollowerStatus
-from runctl.model.health import Condition
+from runctl.model.health import Condition, merge_conditions
 from runctl.model.identifiers import NodeKind
 from runctl.model.spec import NodeSpec, ServerSpec, iterate_server_nodes
 from runctl.protocol.queries import GetHealth, GetServers, HealthReport, ServerState, ServerStatus, ServerStatusList
-from runctl.reconciliation.cells import CellMonitor
+from runctl.reconciliation.cells import CellMonitor, describe_outdated_controller
 from runctl.reconciliation.schedule_lag import ScheduleLagMonitor
 from runctl.reconciliation.servers.membership import Membership
 from runctl.reconciliation.term_store import TermStore
@@ -33,7 +33,7 @@ class HealthQueries:
 
     async def _get_health(self, _connection: Connection, request: GetHealth) -> HealthReport:
         self._schedule_lag.observe_version(request.schedule_version)
-        await self._cells.wait_for_summaries()
+        await self._cells.wait_for_summaries(request.spec_generation)
         summaries_by_cell = self._cells.list_current_summaries()
         spec, summaries = self._membership.spec, summaries_by_cell.values()
         ages_s = [summary.max_unsaved_age_s for summary in summaries if summary.max_unsaved_age_s is not None]
@@ -42,12 +42,16 @@ class HealthQueries:
         storage_reports = [member.storage_report for member in self._membership.list_members(NodeKind.STORAGE)]
         stale_write_count = sum(report.stale_write_count for report in storage_reports if report)
         rack_counts = [count for summary in summaries if (count := summary.tolerated_rack_loss_count) is not None]
+        conditions = self._list_conditions()
+        if spec.generation < request.spec_generation:
+            outdated = describe_outdated_controller(f"server {self._node.server.name}", request.spec_generation)
+            conditions = merge_conditions([*conditions, outdated])
         return HealthReport(
             controller_server=self._node.server.name,
             term=self._store.term,
             observed_generation=spec.generation,
             present_tick=self._clock.get_present_tick(),
-            conditions=self._list_conditions(),
+            conditions=conditions,
             bytes_per_s=compute_capture_rate(spec, self._store.control.exclusions, summaries_by_cell),
             max_unsaved_age_s=max(ages_s) if is_lag_known else None,
             min_ring_headroom_s=min(headrooms_s) if is_lag_known else None,
