@@ -36,7 +36,6 @@ from tests.support.frontends import (
     KEY,
     build_udp_settings,
     build_wibeth_frames,
-    find_free_port,
     view_timestamps,
 )
 
@@ -103,8 +102,8 @@ def run_trial(arguments, directory):
     cores = sorted(os.sched_getaffinity(0))
     gateway_cores, other_cores = cores[:2], cores[2:]
     slot_groups = [group.tolist() for group in np.array_split(range(arguments.streams), arguments.ports)]
-    slots_by_port = {find_free_port(socket.SOCK_DGRAM): slots for slots in slot_groups}
-    address, rings = Address(HOST, find_free_port()), directory / "rings"
+    slots_by_port = dict(enumerate(slot_groups, start=4000))
+    address, rings = Address(HOST, 7300), directory / "rings"
     settings = build_udp_settings(address, slots_by_port, STREAM_BYTES_PER_S, arguments.ring_depth)
     (directory / "frontend.json").write_text(json.dumps(settings))
     (directory / "frontend.key").write_bytes(KEY)

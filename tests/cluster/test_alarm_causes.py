@@ -6,7 +6,6 @@ import pytest
 
 from runctl.model.alarms import CONSEQUENCE_KEYS, RACK_KEY_PREFIX
 from runctl.model.identifiers import NodeKind
-from tests.support.alarms import MACHINE_SPEED_KEYS
 from tests.support.cli import run_cli
 from tests.support.progress import wait_for_capture
 from tests.support.storage_cluster import get_condition_keys
@@ -25,8 +24,7 @@ def cluster(start_cluster):
 
 
 def list_announcements(cluster):
-    messages = [event.message for event in cluster.client.list_events() if event.kind == "alarm_raised"]
-    return [message for message in messages if not message.startswith(MACHINE_SPEED_KEYS)]
+    return [event.message for event in cluster.client.list_events() if event.kind == "alarm_raised"]
 
 
 def wait_for_alarm(cluster, key):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import json
 import os
-import socket
 import subprocess
 import sys
 from dataclasses import replace
@@ -28,6 +27,7 @@ from runctl.transport.tcp import FrontendNetwork
 from tests.support import tampering
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.live_keys import read_live_table, update_live_keys
+from tests.support.loopback import reserve_loopback_host
 from tests.support.progress import wait_until_saved
 from tests.support.waiting import wait_until
 
@@ -67,19 +67,21 @@ def test_audit_passes_on_a_captured_run(captured):
         (tampering.alter_fragment, "altered"),
     ],
 )
-def test_audit_fails_when_one_fragment_is_changed_on_every_replica(captured, tmp_path, mutation, expected_kind):
+def test_audit_fails_when_one_fragment_is_changed_on_every_replica(captured, mutation, expected_kind):
     cluster, run = captured
+    # A hard link must be on the cluster's file system.
+    backup_directory = cluster.directory.parent
     directories = [cluster.get_node_directory(node.name) for node in cluster.spec.list_nodes(NodeKind.STORAGE)]
     paths = [path for directory in directories for path in list_log_files(directory)]
     for index, path in enumerate(paths):
-        os.link(path, tmp_path / str(index))
+        os.link(path, backup_directory / str(index))
     try:
         for path in paths:
             tampering.mutate_log_file(path, MUTATED_LOG, run.start_tick + to_ticks(0.5), mutation)
         check_audit_failure(cluster, expected_kind)
     finally:
         for index, path in enumerate(paths):
-            os.replace(tmp_path / str(index), path)
+            os.replace(backup_directory / str(index), path)
 
 
 @pytest.mark.parametrize(
@@ -171,13 +173,12 @@ def test_digests_of_separate_machines_give_the_same_result(captured, tmp_path):
 
 
 def test_standalone_frontend_serves_only_holders_of_its_key(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = Address(*listener.getsockname())
+    address = Address(reserve_loopback_host(), 7300)
     config = build_profile("small")
     for frontend in iterate_frontends(config):
         frontend["address"] = str(address)
     (tmp_path / "lab.yaml").write_text(format_document(config))
-    (tmp_path / "frontend.key").write_bytes(key := os.urandom(32))
+    (tmp_path / "frontend.key").write_bytes(key := bytes(range(32)))
     options = ["-f", tmp_path / "lab.yaml", "--credentials", tmp_path, "--directory", tmp_path / "frontends"]
     arguments = ["sim", "frontend", *options, "--address", str(address)]
 

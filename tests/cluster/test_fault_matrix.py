@@ -4,9 +4,11 @@ The cases form fixed groups. A case reuses the cluster of the previous one in it
 with all promises kept.
 """
 
+import hashlib
 import itertools
 import math
 from collections import Counter
+from pathlib import Path
 from typing import NamedTuple
 
 import pytest
@@ -77,16 +79,8 @@ def reusable_clusters():
     return []
 
 
-@pytest.fixture(scope="module")
-def group_names():
-    return []
-
-
 @pytest.fixture
-def matrix_cluster(request, start_module_cluster, reusable_clusters, group_names):
-    group_names.append(request.node.get_closest_marker("xdist_group").args[0])
-    if reusable_clusters and group_names[-1] != group_names[-2]:
-        reusable_clusters.pop().stop()
+def matrix_cluster(start_module_cluster, reusable_clusters):
     if reusable_clusters:
         cluster = reusable_clusters.pop()
         cluster.client.rebalance_slots()
@@ -105,6 +99,17 @@ def are_servers_ready(cluster):
 def is_cluster_reusable(cluster):
     """Another fault would triple a server's probation, and a new cluster boots in seconds."""
     return are_servers_ready(cluster) and len(cluster.client.list_runs()) < MAX_CASES_PER_CLUSTER
+
+
+def are_archive_copies_intact(cluster):
+    """Return whether there are files, and the targeted archiver has a copy of each with the catalogue's SHA-256."""
+    server, files = cluster.spec.list_nodes(NodeKind.ARCHIVER)[0].server.name, cluster.client.list_files()
+    paths = {file.name: Path(copy.path) for file in files for copy in file.copies if copy.server == server}
+    try:
+        digests = {name: hashlib.sha256(path.read_bytes()).hexdigest() for name, path in paths.items()}
+    except FileNotFoundError:
+        return False
+    return bool(files) and digests == {file.name: file.sha256 for file in files}
 
 
 def choose_targets(cluster, case, slots):
@@ -136,10 +141,11 @@ def choose_targets(cluster, case, slots):
 @pytest.mark.parametrize(("case", "phase"), PARAMETERS)
 def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase):
     cluster = matrix_cluster
-    if (case.kind, case.role) == ("corrupt-disk", "archiver"):
+    corrupts_archive = (case.kind, case.role) == ("corrupt-disk", "archiver")
+    if corrupts_archive:
         start_capturing(cluster)
         cluster.client.stop_run()
-        wait_until(cluster.client.list_files, timeout_s=60)
+        wait_until(lambda: are_archive_copies_intact(cluster), timeout_s=60, interval_s=1)
     if case.role in ("controller", "rack"):
         colocate_active_controllers(cluster)
     initial_slots = start_capturing(cluster)
@@ -166,6 +172,9 @@ def test_fault_breaks_no_promise(matrix_cluster, reusable_clusters, case, phase)
         # The disk stays out of service until the operator restarts the node.
         cluster.inject_fault("kill", *targets)
     wait_for_capture(cluster, 0)
+    if corrupts_archive:
+        # Health cannot show damage that the scrub has not reached, and the scrub reads earlier cases' dumps at 20 MB/s.
+        wait_until(lambda: are_archive_copies_intact(cluster), timeout_s=60, interval_s=1)
     cluster.wait_until_healthy()
     wait_until(lambda: {server.state for server in cluster.client.list_servers()} <= {"ready", "probation"})
 

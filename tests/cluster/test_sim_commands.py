@@ -12,19 +12,20 @@ import pytest
 import yaml
 
 from runctl.sim.addresses import assign_addresses
-from runctl.sim.cluster import SimulatedCluster
 from runctl.sim.layout import ClusterLayout
 from runctl.sim.processes import find_cluster_pids, is_process_alive
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.clusters import create_data_directory
 from tests.support.progress import start_capturing, wait_for_capture
 from tests.support.promises import check_promises
 from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-def directory(tmp_path):
-    yield tmp_path / "my lab"
-    run_cli(None, "sim", "down", "--directory", tmp_path / "my lab")
+def directory(request, tmp_path):
+    with create_data_directory(request.node, tmp_path) as parent_directory:
+        yield parent_directory / "my lab"
+        run_cli(None, "sim", "down", "--directory", parent_directory / "my lab")
 
 
 def find_simulator_process(directory, title):
@@ -37,14 +38,15 @@ def list_cluster_pids(directory):
     return [process.pid for process in (reaper, *reaper.children(recursive=True))]
 
 
-def test_cluster_from_a_file_runs_until_sim_down_which_spares_other_files(directory):
+def test_cluster_from_a_file_runs_until_sim_down_which_spares_other_files(directory, attach_cluster):
     directory.mkdir()
     config_path = directory / "cluster.yaml"
     config_path.write_text(run_cli(None, "sim", "config", "--profile", "small").stdout)
     run_cli(None, "sim", "up", "-f", config_path, "--directory", directory)
-    cluster = SimulatedCluster.attach(directory)
+    cluster = attach_cluster(directory)
     assert len(yaml.safe_load((directory / "client.yaml").read_text())["endpoints"]) == 3
-    assert run_cli_json(cluster, "status")["health"] == "healthy"
+    status = run_cli_json(cluster, "status")
+    assert status["health"] == "healthy", status["reasons"]
     assert "already" in run_cli(None, "sim", "up", "-f", config_path, "--directory", directory, expected_code=1).stderr
 
     processes = run_cli_json(None, "sim", "processes", "--directory", directory)

@@ -28,6 +28,7 @@ PERIOD_TICKS = 625_000
 SENDER = f"""
 import itertools, os, random, socket, sys, time
 from tests.support.frontends import build_wibeth_frames
+random.seed(0)
 sender = socket.socket(type=socket.SOCK_DGRAM)
 for tick in itertools.count(time.time_ns() // 16, int(sys.argv[1])):
     time.sleep(max(0, tick * 16 - time.time_ns()) / 1e9)

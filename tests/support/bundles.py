@@ -1,14 +1,13 @@
 """Installations of a two-server cluster on loopback, of which tests start at most the server `worker`."""
 
-import random
-
 import yaml
 
 from runctl.install.bundles import write_installation
+from tests.support.loopback import reserve_loopback_subnet
 
 
 def build_loopback_config(name="pair"):
-    subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+    subnet = reserve_loopback_subnet()
     servers = [
         {"name": "control", "host": f"{subnet}.1", "roles": ["etcd", "controller", "api", "storage"]},
         {"name": "worker", "host": f"{subnet}.2", "roles": ["storage"], "slot_capacity": 2, "readout_process_count": 2},

@@ -28,6 +28,7 @@ from runctl.node.credentials import CLUSTER_KEY_FILE, KEY_SIZE, generate_credent
 from runctl.protocol.store_members import MemberState
 from runctl.transport.peers import PeerPool
 from runctl.transport.tcp import TcpNetwork
+from tests.support.loopback import reserve_loopback_subnet
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 WAIT_TIMEOUT_S = 60.0
@@ -86,7 +87,7 @@ class EtcdCluster:
     def __init__(self, directory, member_count=3, **settings):
         self.directory = directory
         self._settings = EtcdSettings(**settings)
-        self._subnet = f"127.{64 + secrets.randbelow(128)}.{secrets.randbelow(256)}"
+        self._subnet = reserve_loopback_subnet()
         self._supervisors = {}
         self.spec = ClusterSpec(name="test")
         self.declare_members([f"s{number}" for number in range(1, member_count + 1)])

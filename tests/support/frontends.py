@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import socket
 
 import numpy as np
 
@@ -18,18 +17,12 @@ from runctl.ring.layout import RingFile
 from runctl.ring.reader import RingReader
 from runctl.transport.tcp import FrontendNetwork
 
-# With an address of its own, no parallel test can take a port between `find_free_port` and its use.
+# Each process has an address of its own.
 HOST = f"127.77.{os.getpid() // 254 % 256}.{os.getpid() % 254 + 1}"
 KEY = bytes(range(32))
 GRID_TICKS = 1_250_000
 FRAME_BYTES, FRAME_TICKS = 7200, 2048
 CRATE, WIB_SLOT = 5, 2
-
-
-def find_free_port(kind=socket.SOCK_STREAM, host=HOST):
-    with socket.socket(type=kind) as probe:
-        probe.bind((host, 0))
-        return probe.getsockname()[1]
 
 
 def view_timestamps(frames):

@@ -1,4 +1,4 @@
-"""Orders the tests and distributes them, so that parallel workers finish together."""
+"""Orders and distributes the tests, so that workers finish together and a test always has the same predecessors."""
 
 import os
 import shutil
@@ -29,7 +29,10 @@ PATH_ORDER = (
     "",
 )
 # A module's tests that share one of these run on one worker, so it boots once, unless they name their groups.
-SHARED_FIXTURES = {"start_module_cluster", "module_hardware", "open_any_store"}
+SHARED_FIXTURES = {"start_module_cluster", "open_any_store"}
+
+_HAS_FAILED = pytest.StashKey[bool]()
+_MISSING_LAB_RESOURCES = pytest.StashKey[str]()
 
 
 def get_order_index(item):
@@ -53,12 +56,47 @@ def describe_missing_lab_resources():
     )
 
 
+def get_group_name(item):
+    marker = item and item.get_closest_marker("xdist_group")
+    return marker.args[0] if marker else None
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:
-        if SHARED_FIXTURES.intersection(item.fixturenames) and not item.get_closest_marker("xdist_group"):
+        if SHARED_FIXTURES.intersection(item.fixturenames) and not get_group_name(item):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
-    items.sort(key=lambda item: (get_order_index(item), not item.get_closest_marker("xdist_group")))
+    items.sort(key=lambda item: (get_order_index(item), not get_group_name(item)))
+    # A worker is not pinned to its test's cores yet.
+    has_lab_cores = len(os.sched_getaffinity(0)) >= LAB_CORE_COUNT
     if missing := describe_missing_lab_resources():
         for item in filter(is_lab_test, items):
-            item.add_marker(pytest.mark.skip(reason=f"the lab profile needs {missing}"))
+            if has_lab_cores and os.environ.get("CI"):
+                item.stash[_MISSING_LAB_RESOURCES] = missing
+            else:
+                item.add_marker(pytest.mark.skip(reason=f"the lab profile needs {missing}"))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    if missing := item.stash.get(_MISSING_LAB_RESOURCES, None):
+        pytest.fail(f"CI is set and this machine has the cores for the lab profile, which also needs {missing}")
+
+
+def pytest_runtest_makereport(item, call):
+    """An expected failure counts too, because it also ends a test before its cleanup."""
+    if call.excinfo and not call.excinfo.errisinstance(pytest.skip.Exception):
+        item.stash[_HAS_FAILED] = True
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item, nextitem):
+    """End a group's module fixtures after its last test and after a failure, so that the next test gets new ones."""
+    is_reusable = False
+    try:
+        yield
+        is_reusable = _HAS_FAILED not in item.stash and get_group_name(nextitem) == get_group_name(item)
+    finally:
+        if get_group_name(item) and not is_reusable:
+            # pytest has no public way to end a scope early. This keeps only the session's fixtures.
+            item.session._setupstate.teardown_exact(item.session)

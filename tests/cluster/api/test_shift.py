@@ -8,7 +8,6 @@ from runctl.api.schemas.tokens import Role
 from runctl.client.client import Client
 from runctl.model.health import Health
 from runctl.model.identifiers import NodeKind
-from tests.support.alarms import acknowledge_machine_speed_alarms
 from tests.support.cli import run_cli, run_cli_json
 from tests.support.promises import check_cluster_headroom
 from tests.support.waiting import wait_until
@@ -26,7 +25,6 @@ def test_rack_fails_after_the_holder_of_the_control_lock_has_left(start_cluster,
     run_cli(cluster, "token", "create", "night-shift", "--role", "operator", "--output", night_shift[1])
     day_shift.acquire_lock()
     day_shift.start_run()
-    acknowledge_machine_speed_alarms(client)
     assert client.list_alarms() == []
     slot = client.list_slots()[0]
     rack = cluster.spec.servers_by_name[slot.server].rack

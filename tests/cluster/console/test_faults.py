@@ -11,7 +11,6 @@ from runctl.client.client import Client
 from runctl.model.identifiers import NodeKind
 from runctl.model.ticks import to_seconds
 from runctl.model.timing import derive_timing
-from tests.support.alarms import acknowledge_machine_speed_alarms
 from tests.support.browser import (
     click_button,
     click_link,
@@ -58,7 +57,6 @@ def check_failover_headroom(cluster, page):
 def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
     rack, alarms = page.locator("[data-rack=r1]"), page.locator(".alarm")
     expect(rack.locator(".slot.normal")).not_to_have_count(0)
-    earlier_alarms = acknowledge_machine_speed_alarms(cluster.client)
 
     cluster.inject_fault("power-loss", "rack/r1")
 
@@ -89,8 +87,7 @@ def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
     expect(page.get_by_role("status")).to_contain_text("Healthy, not recording")
     (run,) = cluster.client.list_runs()
     assert (run.operator, run.stopped_by, run.lost_ticks) == ("night-shift", "night-shift", 0)
-    history = cluster.client.list_alarm_history()
-    assert [alarm.key for alarm in history if (alarm.key, alarm.raised_time) not in earlier_alarms] == ["rack_down/r1"]
+    assert [alarm.key for alarm in cluster.client.list_alarm_history()] == ["rack_down/r1"]
 
 
 def test_console_fails_over_and_is_stale_without_any_api_server(cluster, page):

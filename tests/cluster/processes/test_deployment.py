@@ -1,7 +1,6 @@
 """Follows docs/deployment.md on loopback addresses, without `sim up`."""
 
 import os
-import random
 import secrets
 import shutil
 import signal
@@ -23,6 +22,7 @@ from runctl.node.credentials import CLUSTER_KEY_FILE
 from runctl.sim.processes import CLUSTER_ID_VARIABLE, find_cluster_pids, is_process_alive, kill_processes
 from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
 from tests.support.cli import run_cli, run_cli_json
+from tests.support.loopback import reserve_loopback_subnet
 from tests.support.waiting import wait_until
 
 
@@ -32,7 +32,7 @@ class Deployment:
     def __init__(self, directory):
         self.directory = directory
         self.marker = secrets.token_hex(8)
-        self.subnet = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
+        self.subnet = reserve_loopback_subnet()
         self.config_path = directory / "cluster.yaml"
         self.installation = directory / "installation"
         self.client_config_path = self.installation / "client.yaml"

@@ -1,6 +1,7 @@
 """What every `Store` must do. The tests run against etcd and against the in-memory store of the other tests."""
 
 import asyncio
+import random
 import secrets
 from contextlib import aclosing, nullcontext
 
@@ -96,7 +97,7 @@ def test_watch_yields_whole_transactions_after_the_revision(run_scenario):
     @run_scenario
     async def check_watch(store, prefix):
         revision = await put_value(store, prefix + "old", b"1")
-        puts = {f"{prefix}{index}": secrets.token_bytes(1000) for index in range(3000)}
+        puts = {f"{prefix}{index}": random.randbytes(1000) for index in range(3000)}
         result = await store.commit(Transaction({prefix + "old": revision}, puts, [prefix + "old"]), WAIT_TIMEOUT_S)
         async with aclosing(store.watch_range(build_prefix_range(prefix), revision)) as batches:
             batch = await anext(batches)

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import os
-import secrets
+import random
 import socket
 from contextlib import closing
 
@@ -173,7 +173,7 @@ def test_cold_start_of_five_members_tolerates_an_absent_one_and_an_older_disk(st
 def test_cold_start_keeps_the_largest_transaction_and_replaces_a_corrupt_log(etcd):
     @run_with_store(etcd)
     async def check_cold_start(store):
-        value = secrets.token_bytes(MAX_TRANSACTION_BYTES // 4 - 10)
+        value = random.randbytes(MAX_TRANSACTION_BYTES // 4 - 10)
         transaction = Transaction({"/key": 0}, dict.fromkeys(["/key", "/key2", "/key3", "/key4"], value))
         assert (await store.commit(transaction, WAIT_TIMEOUT_S)).outcome is Outcome.APPLIED
         await put_value(store, "/later", b"1")
@@ -305,7 +305,7 @@ def test_database_size_levels_off_and_receipts_expire(start_etcd):
 
     @run_with_store(etcd)
     async def check_size(store):
-        value = secrets.token_bytes(2**17)
+        value = random.randbytes(2**17)
         for _ in range(3 * quota_bytes // len(value)):
             revision = await put_value(store, "/key", value)
         await poll_until(lambda: count_small_databases(store, revision) == 3)
@@ -330,7 +330,7 @@ def test_etcd_with_the_defragmentation_fault_is_stopped_for_it_and_keeps_its_mem
 
     @run_with_store(etcd)
     async def fragment_database(store):
-        for value in (*(secrets.token_bytes(2**18) for _ in range(32)), b"last"):
+        for value in (*(random.randbytes(2**18) for _ in range(32)), b"last"):
             revision = await put_value(store, "/key", value)
 
         async def have_all_shrunk():
@@ -354,7 +354,7 @@ def test_store_accepts_writes_again_after_history_has_filled_its_quota(start_etc
     @run_with_store(etcd)
     async def exceed_quota(store):
         async def write_and_detect_alarm():
-            await store.commit(Transaction({}, {"/key": secrets.token_bytes(quota_bytes // 16)}), timeout_s=0.5)
+            await store.commit(Transaction({}, {"/key": random.randbytes(quota_bytes // 16)}), timeout_s=0.5)
             return any("NOSPACE" in str(status.errors) for status in store.monitor.get_statuses().values())
 
         await poll_until(write_and_detect_alarm)
@@ -400,7 +400,7 @@ def test_five_members_keep_the_store_unless_every_disk_is_wiped(start_etcd, wipe
 
 def test_memory_of_a_member_levels_off_once_it_retains_its_maximum_of_raft_entries(start_etcd):
     etcd = start_etcd(1, history_retention_s=1, min_unused_bytes=2**30)
-    process, value = etcd.get_etcd_process("s1"), secrets.token_bytes(2**14)
+    process, value = etcd.get_etcd_process("s1"), random.randbytes(2**14)
     snapshot_indexes, heap_sizes = [], []
 
     def record_usage():
@@ -453,7 +453,7 @@ def test_voter_with_a_corrupt_log_recovers_beside_a_learner_without_log_entries(
     async def check_recovery(store):
         await etcd.wait_for_voters()
         for index in range(6):
-            await put_value(store, f"/key{index}", value := secrets.token_bytes(300_000))
+            await put_value(store, f"/key{index}", value := random.randbytes(300_000))
         etcd.kill_members("s2")
         etcd.wipe_disk("s2")
         etcd.start_members("s2")
@@ -510,7 +510,7 @@ def test_voter_without_a_usable_log_recovers_beside_a_learner_with_outdated_memb
     @run_with_store(etcd)
     async def check_recovery(store):
         for index in range(6):
-            await put_value(store, f"/key{index}", secrets.token_bytes(300_000))
+            await put_value(store, f"/key{index}", random.randbytes(300_000))
         # The first MiB of the log now names a member ID of s2 that has been removed.
         etcd.kill_members("s2")
         etcd.start_members("s2")
@@ -581,7 +581,7 @@ def test_operator_replaces_a_store_whose_only_disk_is_that_of_a_lagging_learner(
     @run_with_store(etcd)
     async def check_recovery(store):
         for index in range(6):
-            await put_value(store, f"/key{index}", secrets.token_bytes(300_000))
+            await put_value(store, f"/key{index}", random.randbytes(300_000))
         etcd.kill_members("s1")
         etcd.start_members("s1")
         await etcd.wait_for_voters()

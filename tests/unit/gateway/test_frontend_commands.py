@@ -28,16 +28,15 @@ from tests.support.frontends import (
     FRAME_BYTES,
     FRAME_TICKS,
     GRID_TICKS,
-    HOST,
     KEY,
     build_udp_settings,
     build_wibeth_frames,
     fetch_records,
-    find_free_port,
     join_payloads,
     list_gaps,
     read_ring_file,
 )
+from tests.support.loopback import reserve_loopback_host
 from tests.support.waiting import wait_until
 
 RING_DEPTH_S = 60
@@ -45,7 +44,7 @@ RING_DEPTH_S = 60
 
 class Gateway:
     def __init__(self, directory):
-        self.address, self.port = Address(HOST, find_free_port()), find_free_port(socket.SOCK_DGRAM)
+        self.address, self.port = Address(reserve_loopback_host(), 7300), 4000
         self.settings = build_udp_settings(self.address, {self.port: [0, 1]}, 2e5, RING_DEPTH_S)
         self.settings_path, self.rings = directory / "frontend.yaml", directory / "rings"
         self.options = ["-f", self.settings_path, "--key", directory / "frontend.key", "--directory", self.rings]
@@ -76,7 +75,7 @@ class Gateway:
         try:
             wait_until(lambda: self.producers[0].status() == psutil.STATUS_STOPPED, interval_s=0.01)
             with socket.socket(type=socket.SOCK_DGRAM) as sender:
-                sender.connect((HOST, self.port))
+                sender.connect((self.address.host, self.port))
                 yield (
                     sender,
                     ceil_to_grid(RingClock(self.rings, 0).get_present_tick(), GRID_TICKS) - 2 * FRAME_TICKS - 11,
@@ -184,5 +183,5 @@ def test_bad_input_is_refused_with_its_cause(gateway, tmp_path):
     assert "no data of the slots 1" in run_command("replay", path, *gateway.options)
     assert "is no export or archive file" in run_command("replay", gateway.settings_path, *gateway.options)
     with socket.socket(type=socket.SOCK_DGRAM) as other:
-        other.bind((HOST, gateway.port))
+        other.bind((gateway.address.host, gateway.port))
         assert "Address already in use" in run_command("udp", *gateway.options, expected_code=1)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import random
 import time
 
 import numpy as np
@@ -23,7 +24,8 @@ from runctl.ring.monitor import CounterMonitor
 from runctl.ring.server import MAX_STREAM_LAG_TICKS, PIN_INTERVAL_S, RingServer
 from runctl.transport.tcp import FrontendNetwork
 from tests.support.cli import run_cli_json
-from tests.support.frontends import GRID_TICKS, HOST, KEY, fetch_records, find_free_port, join_payloads, list_gaps
+from tests.support.frontends import GRID_TICKS, KEY, fetch_records, join_payloads, list_gaps
+from tests.support.loopback import reserve_loopback_host
 from tests.support.waiting import wait_until
 
 START_TICK = 10**11 * GRID_TICKS // 1000
@@ -31,7 +33,7 @@ START_TICK = 10**11 * GRID_TICKS // 1000
 
 @pytest.fixture
 def address():
-    return Address(HOST, find_free_port())
+    return Address(reserve_loopback_host(), 7300)
 
 
 @pytest.fixture
@@ -119,7 +121,7 @@ def test_a_reply_is_pinned_until_the_peer_has_read_it(options, address, set_cloc
                     await asyncio.sleep(0.01)
 
     with open_frontend(**options, frame_ticks=GRID_TICKS) as frontend:
-        frontend.write_frame(3, START_TICK, os.urandom(2**21))
+        frontend.write_frame(3, START_TICK, random.randbytes(2**21))
         set_clock(START_TICK + to_ticks(1))
         asyncio.run(read_and_wait(frontend._writers[3, "raw"].producer.ring.words))
 

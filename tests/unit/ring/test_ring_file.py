@@ -109,7 +109,7 @@ def test_a_copy_that_the_producer_overtakes_is_discarded(tmp_path, monkeypatch):
 @pytest.mark.parametrize("ending", ["stalled peer", "closed connection", "restarted server"])
 def test_a_reply_in_a_socket_keeps_its_bytes_while_the_ring_wraps(tmp_path, ending):
     producer, connection = create_producer(tmp_path), MockConnection()
-    append_fragment(producer, payload := os.urandom(MIN_PINNED_BYTES))
+    append_fragment(producer, payload := random.randbytes(MIN_PINNED_BYTES))
     reader = RingReader(RingFile(producer.ring.path))
     [chunk] = reader.read_chunks(connection, 0, GRID_TICKS, 1)
     [span] = group_file_spans([chunk.data.view])
@@ -144,7 +144,7 @@ def test_a_delivered_reply_is_unpinned_and_its_connection_stays_open(tmp_path):
 
 def test_a_fragment_that_is_about_to_be_overwritten_is_copied(tmp_path):
     producer = create_producer(tmp_path)
-    record = append_fragment(producer, os.urandom(MIN_PINNED_BYTES))
+    record = append_fragment(producer, random.randbytes(MIN_PINNED_BYTES))
     while producer.ring.words[Word.TAIL_POSITION] < 0.9 * producer.ring.geometry.data_bytes:
         append_fragment(producer, bytes(2**14))
     chunks = RingReader(RingFile(producer.ring.path)).read_chunks(MockConnection(), 0, GRID_TICKS, 1)

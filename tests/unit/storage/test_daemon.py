@@ -2,11 +2,10 @@
 
 import asyncio
 import random
-import socket
 from contextlib import closing, suppress
 
 from runctl.model.identifiers import NodeKind
-from runctl.model.spec import PORT_OFFSETS, ClusterSpec, ServerSpec
+from runctl.model.spec import ClusterSpec, ServerSpec
 from runctl.node.context import NodeContext
 from runctl.protocol.storage import Append, AppendEntry, AppendResult, Priority
 from runctl.storage.daemon import StorageDaemon
@@ -14,6 +13,7 @@ from runctl.transport.errors import UnreachableError
 from runctl.transport.frames import PREFIX, FrameKind
 from runctl.transport.handshake import build_hello
 from runctl.transport.tcp import TcpNetwork
+from tests.support.loopback import reserve_loopback_host
 from tests.support.memory_disk import MemoryDisk
 from tests.support.storage_node import LOG_ID, BlockingDisk, build_chunk, run_in_loop
 
@@ -22,9 +22,7 @@ BOOT_ID = 1
 
 
 def build_context(directory):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        base_port = probe.getsockname()[1] - PORT_OFFSETS[NodeKind.STORAGE]
-    server = ServerSpec(name="s", site="a", rack="r", host="127.0.0.1", base_port=base_port, roles=(NodeKind.STORAGE,))
+    server = ServerSpec(name="s", site="a", rack="r", host=reserve_loopback_host(), roles=(NodeKind.STORAGE,))
     spec, network = ClusterSpec(name="test", servers=(server,)), TcpNetwork([KEY])
     return NodeContext(
         node=spec.nodes_by_name["storage-s"],

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import gc
 import os
+import random
 import weakref
 from contextlib import closing
 from unittest.mock import Mock
@@ -79,7 +80,7 @@ async def test_large_chunks_are_written_from_their_receive_buffers(disk, tmp_pat
 @run_in_loop
 async def test_concurrent_direct_reads_get_their_own_data_and_errors(disk, monkeypatch):
     request_count, failing_index, stride = 33, 5, 4 * BLOCK_SIZE
-    content = os.urandom(request_count * stride)
+    content = random.randbytes(request_count * stride)
     await disk.append_durably("file", 0, [content])
     requests = [
         [DiskSpan(offset + 7, BLOCK_SIZE), DiskSpan(offset, 0), DiskSpan(offset + stride - 10, 20)]
@@ -147,7 +148,7 @@ async def test_failed_write_frees_its_buffers_without_the_garbage_collector(disk
 
 @run_in_loop
 async def test_large_spans_are_read_with_one_call_per_run_into_memory_files(disk, monkeypatch):
-    content = os.urandom(6 * 2**20)
+    content = random.randbytes(6 * 2**20)
     await disk.append_durably("file", 0, [content])
     adjacent = [DiskSpan(7, 1_000_001), DiskSpan(1_000_008, 0), DiskSpan(1_005_000, 900_000)]
     spans = [*adjacent, DiskSpan(5 * 2**20 + 1, 2**21), DiskSpan(3, 2**20)]

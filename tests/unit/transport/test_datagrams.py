@@ -8,6 +8,7 @@ import pytest
 from runctl.model.identifiers import Address
 from runctl.protocol.membership import Heartbeat
 from runctl.transport.tcp import TcpNetwork
+from tests.support.loopback import reserve_loopback_host
 from tests.support.storage_node import run_in_loop
 
 
@@ -17,11 +18,11 @@ async def test_heartbeat_arrives(family, host):
     try:
         with socket.socket(family, socket.SOCK_DGRAM) as probe:
             probe.bind((host, 0))
-            address = Address(host, probe.getsockname()[1])
     except OSError as error:
         pytest.skip(f"host={host} is not available: {error}")
     network, heartbeat = TcpNetwork([bytes(32)]), Heartbeat("readout-a-0", 1, 1)
-    with closing(network.listen_datagrams(address)) as listener:
+    with closing(network.listen_datagrams(Address(host, 0))) as listener:
+        address = Address(host, listener._socket.getsockname()[1])
         async with asyncio.timeout(30):
             while not (messages := listener.receive_datagrams()):
                 network.send_datagram([address], heartbeat)
@@ -32,9 +33,7 @@ async def test_heartbeat_arrives(family, host):
 @pytest.mark.parametrize("clock_step_s", [0, -3600, 3600])
 @run_in_loop
 async def test_age_of_a_datagram_is_bounded_after_a_step_of_the_wall_clock(clock_step_s, monkeypatch):
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        address = Address(*probe.getsockname())
+    address = Address(reserve_loopback_host(), 7400)
     network, start_time, read_wall_clock = TcpNetwork([bytes(32)]), time.monotonic(), time.time
     monkeypatch.setattr(time, "time", lambda: read_wall_clock() + clock_step_s)
     with closing(network.listen_datagrams(address)) as listener:

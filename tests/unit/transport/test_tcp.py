@@ -21,15 +21,16 @@ from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
 from runctl.transport.peers import PeerPool
 from runctl.transport.standing import MAX_STRIPE_COUNT, StandingConnections
 from runctl.transport.tcp import TcpNetwork
+from tests.support.loopback import reserve_loopback_host
 from tests.support.storage_node import build_chunk, run_in_loop
 
 KEY, OTHER_KEY = b"a" * 32, b"b" * 32
 
 
-async def start_server(handler, keys=(KEY,), port=0):
+async def start_server(handler, keys=(KEY,), host="127.0.0.1", port=0):
     router = Router()
     router.add(GetHealth, lambda *_: handler())
-    return await TcpNetwork(keys).listen(Address("127.0.0.1", port), router)
+    return await TcpNetwork(keys).listen(Address(host, port), router)
 
 
 @pytest.mark.parametrize("size", [0, 100, 3_000_000])
@@ -234,12 +235,13 @@ async def test_failed_and_unknown_requests_are_refused():
 
 @run_in_loop
 async def test_pool_redials_a_restarted_server():
-    listener, peers = await start_server(Done), PeerPool(TcpNetwork([KEY]))
+    host, port = reserve_loopback_host(), 7400
+    listener, peers = await start_server(Done, host=host, port=port), PeerPool(TcpNetwork([KEY]))
     await peers.call(listener.address, GetHealth(), 5)
     listener.close()
     with pytest.raises(UnreachableError):
         await peers.call(listener.address, GetHealth(), 5)
-    await start_server(Done, port=listener.address.port)
+    await start_server(Done, host=host, port=port)
     assert await peers.call(listener.address, GetHealth(), 5) == Done()
 
 
