@@ -19,6 +19,7 @@ from tests.support.browser import (
     select_page,
     submit_token,
 )
+from tests.support.controllers import wait_for_active_controllers
 from tests.support.waiting import wait_until
 
 pytestmark = requires_chromium
@@ -32,13 +33,17 @@ def start_run(cluster, page):
     expect(page.get_by_role("status")).to_contain_text("Data is safe")
 
 
-def check_failover_headroom(cluster, page):
-    """Every API server has the same minimum, which is at least the time of detection below the ring's depth."""
+def check_failover_headroom(cluster, page, is_controller_lost):
+    """Every API server has the same minimum, which is at least the time of detection below the ring's depth.
+
+    A lost controller may have got the only report of that minimum. Its successor then has that of a normal flush.
+    """
     events = wait_until(lambda: cluster.client.list_events(kind="failover"))
     headroom_s = min(event.min_ring_headroom_s for event in events)
     # The age of a fragment counts from its end.
     detection_s = derive_timing(cluster.spec).standby_delay_s - to_seconds(cluster.spec.grid_ticks)
-    assert 0 < headroom_s < cluster.spec.ring_depth_s - detection_s
+    min_age_s = cluster.spec.flush_interval_s if is_controller_lost else detection_s
+    assert 0 < headroom_s < cluster.spec.ring_depth_s - min_age_s
 
     def get_min_headroom(client):
         return min([sample.min_ring_headroom_s for sample in client.list_samples()], default=cluster.spec.ring_depth_s)
@@ -54,10 +59,19 @@ def check_failover_headroom(cluster, page):
             assert get_min_headroom(cluster.client) >= get_min_headroom(client) >= get_min_headroom(cluster.client)
 
 
+def test_failover_shows_its_lowest_headroom(cluster, page):
+    assert not cluster.spec.servers_by_name["r4-s3"].roles
+    cluster.inject_fault("power-loss", "server/r4-s3")
+    expect(page.locator("#timeline")).to_contain_text("from r4-s3")
+    expect(page.locator(".rack .slot.normal")).to_have_count(len(cluster.spec.slots))
+    check_failover_headroom(cluster, page, is_controller_lost=False)
+
+
 def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
     rack, alarms = page.locator("[data-rack=r1]"), page.locator(".alarm")
     expect(rack.locator(".slot.normal")).not_to_have_count(0)
 
+    _, cell_controller = wait_for_active_controllers(cluster)
     cluster.inject_fault("power-loss", "rack/r1")
 
     expect(rack).to_contain_text("DOWN")
@@ -66,7 +80,7 @@ def test_crew_takes_a_run_through_a_rack_failure(cluster, page):
     expect(page.get_by_role("status")).to_contain_text("Recording, but at risk")
     expect(page.locator("#summary")).to_contain_text("check the power and network of rack r1")
     expect(page.locator("#timeline")).to_contain_text("from r1-s")
-    check_failover_headroom(cluster, page)
+    check_failover_headroom(cluster, page, is_controller_lost=cell_controller.server.rack == "r1")
     expect(alarms).to_contain_text(["Rack r1 is down"])
     expect(alarms).to_have_count(1)
     click_button(alarms, "Acknowledge")
