@@ -12,9 +12,10 @@ LOAD_TESTS := tests/lab/test_loaded_rack_loss.py
 
 .PHONY: install demo demo-lowest test test-simulation test-extended test-lab test-load test-all lint
 
-$(VENV)/installed: pyproject.toml
+# A new release of a dependency must not change a commit's result. docs/testing.md says how to update the constraints.
+$(VENV)/installed: pyproject.toml .ci/constraints.txt
 	$(PYTHON) -m venv $(VENV)
-	$(VENV)/bin/python -m pip install --quiet --editable '.[dev]'
+	$(VENV)/bin/python -m pip install --quiet --constraint .ci/constraints.txt --editable '.[dev]'
 	touch $@
 
 install: $(VENV)/installed

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
+from fastapi.responses import JSONResponse
 from fastapi.security import HTTPBearer
 from starlette.exceptions import HTTPException
 from starlette.middleware.cors import CORSMiddleware
@@ -48,9 +49,8 @@ def create_app(context: ApiContext) -> FastAPI:
         title="runctl",
         version="1",
         description="Run control. Ticks are decimal strings. Every request needs a bearer token.",
-        openapi_url=f"{API_PREFIX}/openapi.json",
-        docs_url=None,
-        redoc_url=None,
+        # In every version of FastAPI, this also omits the HTML documentation, which loads scripts from another host.
+        openapi_url=None,
         redirect_slashes=False,
         # HTTPBearer only documents the scheme. RequestGuard enforces it.
         dependencies=[Depends(HTTPBearer(auto_error=False)), Depends(check_query_parameters)],
@@ -62,6 +62,7 @@ def create_app(context: ApiContext) -> FastAPI:
         },
     )
     app.state.context = context
+    app.add_route(f"{API_PREFIX}/openapi.json", _get_openapi_document, include_in_schema=False)
     for module in _ROUTE_MODULES:
         app.include_router(module.router, prefix=API_PREFIX, tags=[module.__name__.rpartition(".")[2]])
     # Prometheus scrapes this path by default.
@@ -80,6 +81,10 @@ def create_app(context: ApiContext) -> FastAPI:
         expose_headers=[PARTIAL_HEADER],
     )
     return app
+
+
+async def _get_openapi_document(request: Request) -> Response:
+    return JSONResponse(request.app.openapi())
 
 
 async def _handle_invalid_request(_request: Request, error: RequestValidationError) -> Response:

@@ -1,11 +1,13 @@
 """Authentication, roles and request limits, on every endpoint that the application has."""
 
 import re
+from unittest.mock import Mock
 
 import pytest
 
 from runctl.api.errors import CommandRefusedError, UnauthenticatedError
 from runctl.api.schemas.tokens import Role
+from runctl.api_server.app import create_app
 from runctl.api_server.auth import get_required_role
 from runctl.api_server.middleware import MAX_BODY_BYTES
 from runctl.api_server.routes import load_route_modules
@@ -163,6 +165,12 @@ def test_browser_may_call_with_a_bearer_token_from_another_origin(api):
     response = api.create_http_client(None).options("/api/v1/logbook", headers=headers)
     assert (response.status_code, response.headers["access-control-allow-origin"]) == (200, "*")
     assert "access-control-allow-credentials" not in response.headers
+
+
+@pytest.mark.filterwarnings("error:.*parameter is deprecated")
+def test_application_uses_no_deprecated_argument_and_has_no_html_documentation():
+    paths = {getattr(route, "path", None) for route in create_app(Mock()).routes}
+    assert "/api/v1/openapi.json" in paths and paths.isdisjoint({"/docs", "/redoc"})
 
 
 def test_openapi_describes_ticks_as_strings(api):
