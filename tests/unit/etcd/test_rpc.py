@@ -1,8 +1,11 @@
 import asyncio
+import time
+from contextlib import nullcontext
 
 import pytest
 from grpclib.client import Channel
 
+from runctl.etcd.protobuf_messages import MESSAGE_CLASSES
 from runctl.etcd.rpc import NoAnswerError, RpcClient, StatusResponse
 from tests.support.storage_node import run_in_loop
 
@@ -39,3 +42,23 @@ async def test_lost_connection_leaves_only_the_callers_cancellation(send_request
             await task
         assert task.cancelling() == is_cancelled
         (await connections.get()).close()
+
+
+@pytest.mark.parametrize("is_answered", [False, True])
+@run_in_loop
+async def test_stalls_of_the_callers_event_loop_do_not_count_toward_the_timeout(is_answered, monkeypatch):
+    timeout_s = 0.4
+
+    async def reply_after_stalls(*_, **__):
+        for _ in range(3):
+            time.sleep(timeout_s / 2)
+            await asyncio.sleep(0)
+        if not is_answered:
+            await asyncio.Event().wait()
+        return MESSAGE_CLASSES["StatusResponse"](version="3.5.0")
+
+    monkeypatch.setattr("runctl.etcd.rpc.UnaryUnaryMethod", lambda *_: reply_after_stalls)
+    monkeypatch.setattr("runctl.etcd.rpc._create_tls_context", lambda *_: None)
+    with nullcontext() if is_answered else pytest.raises(NoAnswerError):
+        status = await RpcClient(None).call(URL, "Maintenance/Status", {}, StatusResponse, timeout_s)
+        assert status.version == "3.5.0"
