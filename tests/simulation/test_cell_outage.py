@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -186,7 +187,7 @@ def test_run_and_dump_of_the_cell_lose_nothing_and_settle_only_when_a_controller
 
 @pytest.mark.parametrize("is_store_rolled_back", [False, True])
 def test_summary_of_a_deposed_controller_shows_no_health_and_settles_no_run(is_store_rolled_back, monkeypatch):
-    get_summary, stale_summary_builders = CellController._get_summary, {}
+    send_summary, stale_summary_builders = CellController._send_summary, {}
     summaries = {}
 
     async def play_script(cluster, operator):
@@ -218,13 +219,15 @@ def test_summary_of_a_deposed_controller_shows_no_health_and_settles_no_run(is_s
         [run] = cluster.read_table(RUNS).values()
         assert (run.state, run.is_settled) == (RunState.STOPPED, False)
 
-    async def get_or_repeat_summary(controller, *arguments):
+    async def send_or_repeat_summary(controller, connection, request):
         name = controller._node.node.name
         if name in stale_summary_builders:
             await asyncio.sleep(0.125)
-            return stale_summary_builders[name]()
-        summaries[name] = await get_summary(controller, *arguments)
-        return summaries[name]
+            summaries[name] = replace(stale_summary_builders[name](), request_time=request.send_time)
+        else:
+            recorder = SimpleNamespace(send=partial(summaries.__setitem__, name), measure_receive_age=lambda: 0.0)
+            await send_summary(controller, recorder, request)
+        connection.send(summaries[name])
 
-    monkeypatch.setattr(CellController, "_get_summary", get_or_repeat_summary)
+    monkeypatch.setattr(CellController, "_send_summary", send_or_repeat_summary)
     run_health_script(play_script, edit_spec=use_two_cells)

@@ -1,11 +1,17 @@
 """A starved controller hands its term to a healthy one, and to no other."""
 
 import asyncio
+import contextlib
+from types import SimpleNamespace
 
 import pytest
 
+from runctl.api_server.control_commands import HEALTH_TIMEOUT_S
+from runctl.api_server.health_reports import fetch_health_report
 from runctl.controller import starvation
+from runctl.model.health import Health, compute_health
 from runctl.model.identifiers import NodeKind
+from runctl.transport.errors import TransportError
 from tests.simulation import control_faults
 from tests.simulation.health_checks import run_health_script
 from tests.simulation.lending import power_off_servers, read_owner_servers
@@ -96,6 +102,26 @@ def test_run_stops_and_another_loses_nothing_while_all_controllers_have_1_percen
             assert cluster.read_control().get_current_run(PARTITION).number == 2
 
     run_script(play_script)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_health_permits_most_starts_while_all_controllers_are_starved(seed):
+    attempt_count = 20
+
+    async def play_script(cluster, operator):
+        node_context = SimpleNamespace(node=cluster.spec.list_controllers()[0])
+        context = SimpleNamespace(spec=cluster.spec, controller=operator.controller, node_context=node_context)
+        permitted_count = 0
+        for _ in control_faults.limit_all_controllers(cluster, cpu_share=0.007):
+            await asyncio.sleep(10)
+            for _ in range(attempt_count):
+                with contextlib.suppress(TransportError):
+                    report = await fetch_health_report(context, 0, HEALTH_TIMEOUT_S)
+                    permitted_count += compute_health(report.conditions) is not Health.DEGRADED
+                await asyncio.sleep(0.5)
+        assert permitted_count > attempt_count / 2
+
+    run_health_script(play_script, seed)
 
 
 def test_term_is_not_passed_around_among_standbys_that_fit_under_the_limit():

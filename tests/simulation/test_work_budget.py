@@ -31,9 +31,10 @@ MESSAGE_BUDGETS = {
     "dump": {"ScheduleUpdate": 6, "Assignment": 6, "Fence": 32, "ReportProgress": 183},
 }
 # Each of the ten agents gets each schedule once. The cell sends eight summaries per second, and two for a settlement.
+# The event `start` lasts 4 s and the command's own duration.
 RUN_CONTROLLER_BUDGETS = {
     "idle": {"run/ScheduleUpdate": 0, "run/CellSummary": 32},
-    "start": {"run/ScheduleUpdate": 10, "run/CellSummary": 32},
+    "start": {"run/ScheduleUpdate": 10, "run/CellSummary": 33},
     "stop": {"run/ScheduleUpdate": 20, "run/CellSummary": 66},
     "dump": {"run/ScheduleUpdate": 20, "run/CellSummary": 114},
 }

@@ -1,7 +1,8 @@
 """Fetches the controller's health report, and bounds its age.
 
-A report is as old as its request, because the reply may have been delayed. With the controller's stall timeout, the
-bound on that age makes a stall show within 3 s in every status reply and in every decision to start a run.
+The reply may have been delayed, so a report is as old as its request, less the time for which the controller held that.
+With the controller's stall timeout, the bound on that age makes a stall show within 3 s in every status reply and in
+every decision to start a run.
 """
 
 import asyncio
@@ -23,7 +24,7 @@ async def fetch_health_report(context: ApiContext, schedule_version: int, timeou
     for _ in range(2):
         request_time = loop.time()
         report = await context.controller.call(GetHealth(schedule_version), timeout_s)
-        if (age_s := loop.time() - request_time) <= max_age_s:
+        if (age_s := loop.time() - request_time - report.held_s) <= max_age_s:
             return report
     condition = Condition(
         key="controller_slow",

@@ -8,7 +8,7 @@ from runctl.model.identifiers import Address, Incarnation, SlotId
 from runctl.model.live_time import ReadinessSummary
 from runctl.model.losses import LossSummary
 from runctl.model.slot_ranges import SlotRanges
-from runctl.protocol.base import Message, Request
+from runctl.protocol.base import Done, Message, Request
 from runctl.protocol.membership import StorageReport
 
 # How long a standby holds GetCellSummary.
@@ -56,7 +56,8 @@ class CellSummary(Message, kw_only=True):
     """All that commands, status and alarms need to know of a cell. Each summary replaces the previous one."""
 
     term: int
-    # From the arrival of the request until this was built.
+    # The `send_time` of the request, and the time from its arrival until this was built.
+    request_time: float
     held_s: float
     # The revisions of the keys from which it was derived.
     control_revision: int
@@ -95,9 +96,10 @@ class CellSummary(Message, kw_only=True):
     readiness: ReadinessSummary | None
 
 
-class GetCellSummary(Request[CellSummary]):
+class GetCellSummary(Request[Done]):
     """The run controller keeps one in flight to every controller of a cell, so a change is pushed at once.
 
+    A CellSummary precedes the reply as a notification, whose handler runs without waiting for the polling task.
     A standby holds the request until it becomes active, or refuses it after a while.
     """
 
@@ -105,6 +107,8 @@ class GetCellSummary(Request[CellSummary]):
     is_first: bool
     # The newest version of the schedule that the sender knows of.
     schedule_version: int
+    # On the sender's monotonic clock.
+    send_time: float
 
 
 class Obstacles(Message):

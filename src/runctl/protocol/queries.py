@@ -36,6 +36,8 @@ class HealthReport(Message, kw_only=True):
     followers: list[FollowerStatus] = []
     # For each cell, the server of its active controller, or None if the cell has no current summary.
     cell_controllers: list[str | None] = []
+    # The report was current this long after its request had arrived.
+    held_s: float = 0.0
 
 
 class GetHealth(Request[HealthReport]):

@@ -2,11 +2,14 @@
 
 Invariant: a cell without a recent summary counts as unknown, never as healthy. A summary's age is counted from this
 controller's own request, so one that was delayed in the network or in a paused process cannot pass for a new one.
+
+One iteration of a starved controller's event loop can outlast a summary's freshness. So no iteration passes between
+building a summary and sending it, nor between receiving it and answering the health queries that wait for it.
 """
 
 import asyncio
 from collections.abc import Callable, Iterator
-from functools import partial
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -21,13 +24,13 @@ from runctl.model.losses import LossSummary
 from runctl.model.spec import NodeSpec
 from runctl.model.timing import MIN_TIMER_DELAY_S, STALL_TOLERANCE_S
 from runctl.node.cell_client import CellClient, build_cell_directory
-from runctl.node.signals import Broadcast
 from runctl.protocol.base import ReplyT, Request
 from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary, GetMissingRedundancy
 from runctl.reconciliation.servers.membership import Member, Membership
 from runctl.reconciliation.term_store import TermStore
 from runctl.runs.exclusions import collect_slots, list_active_exclusions
 from runctl.runs.tables import CONTROL
+from runctl.transport.connection import Connection, Router
 from runctl.transport.errors import RefusedError, TransportError, UnreachableError
 from runctl.transport.peers import PeerPool
 
@@ -46,10 +49,18 @@ class ReceivedSummary(NamedTuple):
     build_time: float
 
 
+@dataclass(eq=False)
+class SummaryWaiter:
+    callback: Callable[[], None]
+    deadline: float
+    # The cells that have had no fresh summary since the wait began.
+    cells: list[CellId]
+
+
 class CellMonitor:
     """Call `run` in a task."""
 
-    def __init__(self, store: TermStore, membership: Membership, peers: PeerPool) -> None:
+    def __init__(self, store: TermStore, membership: Membership, peers: PeerPool, router: Router) -> None:
         self._store = store
         self._mirror = store.mirror
         self._membership = membership
@@ -57,7 +68,7 @@ class CellMonitor:
         # By the key of each cell's term: the latest that the store or a summary has shown.
         self._latest_terms = {key: record.term for key, record in self._mirror.get_view(CELL_TERMS).values.items()}
         self._start_time = get_monotonic_time()
-        self._changed = Broadcast()
+        self._waiter_timers: dict[SummaryWaiter, asyncio.TimerHandle] = {}
         # The control revision of the latest change of exclusions, which status must reflect as soon as it is made.
         self._exclusions_revision = self._mirror.get_view(CONTROL).get_revision()
         # By draining server, a revision of the directives from which on it has been draining without interruption.
@@ -67,6 +78,7 @@ class CellMonitor:
         self.client = CellClient(peers, membership.spec)
         # Each is called with every new summary.
         self.listeners: list[Callable[[CellId, CellSummary], None]] = []
+        router.add(CellSummary, self._receive_summary)
         self._mirror.get_view(CONTROL).listeners.append(self._observe_control)
         self._mirror.get_view(CELL_TERMS).listeners.append(self._observe_term)
         self._mirror.get_view(SPEC).listeners.append(
@@ -83,7 +95,7 @@ class CellMonitor:
             while True:
                 for member in self._membership.list_members(NodeKind.CONTROLLER):
                     if member.node.controlled_cell is not None and member not in pollers:
-                        pollers[member] = group.create_task(self._poll_controller(member, member.node.controlled_cell))
+                        pollers[member] = group.create_task(self._poll_controller(member))
                 self._forget_unknown_members()
                 await asyncio.sleep(self._membership.timing.progress_interval_s)
 
@@ -120,16 +132,18 @@ class CellMonitor:
     def find_active_server(self, cell: CellId) -> str | None:
         return self._received[cell].sender.server.name if cell in self.list_current_summaries() else None
 
-    async def wait_for_summaries(self) -> None:
+    def call_after_summaries(self, callback: Callable[[], None]) -> None:
         """Wait out a cell's election, or its delay in seeing a command. An unknown cell delays nothing."""
-        deadline = get_monotonic_time() + MAX_ELECTION_WAIT_S
-        for cell in self.cell_ids:
-            entry = self._received.get(cell)
-            expiry_time = (
-                entry.build_time + self._get_fresh_age() if entry else self._start_time
-            ) + MAX_ELECTION_WAIT_S
-            if not self._is_fresh(cell) and (timeout_s := min(deadline, expiry_time) - get_monotonic_time()) > 0:
-                await self._changed.wait_until(partial(self._is_fresh, cell), timeout_s + MIN_TIMER_DELAY_S)
+        self._check_waiter(SummaryWaiter(callback, get_monotonic_time() + MAX_ELECTION_WAIT_S, self.cell_ids))
+
+    async def wait_for_summaries(self) -> None:
+        wait_ended = asyncio.Event()
+        self.call_after_summaries(wait_ended.set)
+        await wait_ended.wait()
+
+    def has_outdated_summary(self) -> bool:
+        """Return whether a summary is current but not fresh, as after a wait that has timed out."""
+        return not all(map(self._is_fresh, self.list_current_summaries()))
 
     async def call_cell(self, cell: CellId, request: Request[ReplyT]) -> ReplyT:
         """Call `cell` on behalf of a client, which gets a refusal that names the cell if it does not answer."""
@@ -225,18 +239,22 @@ class CellMonitor:
         """The new term is lower than an earlier one if etcd and all of the cell's processes have forgotten that."""
         self._latest_terms[key] = record.term if record else 0
 
-    async def _poll_controller(self, member: Member, cell: CellId) -> None:
+    async def _poll_controller(self, member: Member) -> None:
         is_first = True
         while self._membership.members.get(member.node.name) is member:
-            request_time, request = get_monotonic_time(), GetCellSummary(is_first, self._store.control.schedule_version)
+            request = GetCellSummary(is_first, self._store.control.schedule_version, get_monotonic_time())
             try:
-                summary = await self._membership.call_member(member.node.name, request, POLL_TIMEOUT_S)
+                await self._membership.call_member(member.node.name, request, POLL_TIMEOUT_S)
             except TransportError:
                 is_first = True
                 await asyncio.sleep(POLL_RETRY_INTERVAL_S)
             else:
                 is_first = False
-                self._accept_summary(cell, ReceivedSummary(summary, member.node, request_time + summary.held_s))
+
+    def _receive_summary(self, connection: Connection, summary: CellSummary) -> None:
+        member = self._membership.find_member(connection)
+        if member and (cell := member.node.controlled_cell) is not None:
+            self._accept_summary(cell, ReceivedSummary(summary, member.node, summary.request_time + summary.held_s))
 
     def _accept_summary(self, cell: CellId, entry: ReceivedSummary) -> None:
         # A controller that is cut off from etcd goes on answering until it learns of its successor.
@@ -252,7 +270,23 @@ class CellMonitor:
                 self._membership.record_cell_state(member, state)
         for listener in self.listeners:
             listener(cell, entry.summary)
-        self._changed.notify()
+        for waiter in list(self._waiter_timers):
+            self._check_waiter(waiter)
+
+    def _check_waiter(self, waiter: SummaryWaiter) -> None:
+        if timer := self._waiter_timers.pop(waiter, None):
+            timer.cancel()
+        now = get_monotonic_time()
+        waiter.cells = [cell for cell in waiter.cells if not self._is_fresh(cell) and now < self._get_expiry_time(cell)]
+        if waiter.cells and now < waiter.deadline:
+            delay_s = min(waiter.deadline, *map(self._get_expiry_time, waiter.cells)) - now + MIN_TIMER_DELAY_S
+            self._waiter_timers[waiter] = asyncio.get_running_loop().call_later(delay_s, self._check_waiter, waiter)
+        else:
+            waiter.callback()
+
+    def _get_expiry_time(self, cell: CellId) -> float:
+        entry = self._received.get(cell)
+        return (entry.build_time + self._get_fresh_age() if entry else self._start_time) + MAX_ELECTION_WAIT_S
 
     def _forget_unknown_members(self) -> None:
         membership = self._membership

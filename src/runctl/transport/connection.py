@@ -15,8 +15,17 @@ from runctl.transport.frames import FrameKind
 
 logger = logging.getLogger(__name__)
 
+
+class DeferredReply(Struct, frozen=True):
+    """A handler's result that is built and sent in one call. An awaitable's is sent one loop iteration later."""
+
+    # Must call its argument exactly once, which it may do before it returns.
+    schedule_reply: Callable[[Callable[[], None]], None]
+    build_reply: Callable[[], Message]
+
+
 MessageT = TypeVar("MessageT", bound=Message)
-HandlerResult = Message | Awaitable[Message | None] | None
+HandlerResult = Message | DeferredReply | Awaitable[Message | None] | None
 
 # Refusal codes. After INTERNAL_ERROR the request may have had an effect.
 UNSUPPORTED = "unsupported"
@@ -170,10 +179,19 @@ class Connection(ABC):
             result = convert_to_refusal(error)
         if result is None or isinstance(result, Message):
             self._send_reply(call_id, result)
+        elif isinstance(result, DeferredReply):
+            result.schedule_reply(partial(self._send_deferred_reply, call_id, result))
         else:
             handler = asyncio.ensure_future(result)
             self._running_handlers.add(handler)
             handler.add_done_callback(partial(self._finish_handler, call_id))
+
+    def _send_deferred_reply(self, call_id: int, deferred: DeferredReply) -> None:
+        try:
+            reply = deferred.build_reply()
+        except Exception as error:
+            reply = convert_to_refusal(error)
+        self._send_reply(call_id, reply)
 
     def _finish_handler(self, call_id: int, handler: asyncio.Future[Message | None]) -> None:
         self._running_handlers.discard(handler)

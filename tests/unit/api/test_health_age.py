@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from runctl.api.errors import CommandRefusedError
 from runctl.protocol.queries import GetHealth
@@ -25,6 +26,19 @@ def test_status_is_degraded_while_every_report_is_late(api):
     assert "does not confirm" in reason and api.client.get_status().health == "degraded"
     with pytest.raises(CommandRefusedError, match="does not confirm"):
         api.client.start_run()
+
+
+def test_time_for_which_the_controller_held_the_request_is_no_part_of_the_age(api):
+    async def report_after_waiting(*_):
+        await asyncio.sleep(0.6)
+        return replace(api._report_health(), held_s=0.6, stale_write_count=7)
+
+    def is_report_accepted():
+        status = api.client.get_status()
+        return (status.stale_write_count, status.health) == (7, "healthy")
+
+    api.router.add(GetHealth, report_after_waiting)
+    wait_until(is_report_accepted, 10)
 
 
 def test_one_late_report_is_requested_again(api):

@@ -19,7 +19,7 @@ async def create_monitor_with_drain():
     surface = Surface()
     spec = surface.membership.spec
     surface.membership.set_spec(replace(spec, servers=(replace(spec.servers[0], roles=(NodeKind.STORAGE,)),)))
-    monitor = CellMonitor(surface.store, surface.membership, None)
+    monitor = CellMonitor(surface.store, surface.membership, None, surface.router)
     await surface.commit_directives(Directives(draining_servers=("a",)))
     return surface, monitor
 

@@ -14,7 +14,7 @@ from runctl.protocol.queries import GetHealth, GetSlots
 from runctl.protocol.storage import LogData
 from runctl.transport import handshake, tcp
 from runctl.transport.buffers import acquire_buffer, get_memory_file
-from runctl.transport.connection import Router
+from runctl.transport.connection import DeferredReply, Router
 from runctl.transport.datagrams import decode_datagram, encode_datagram
 from runctl.transport.errors import AuthenticationError, FrameError, RefusedError, UnreachableError
 from runctl.transport.handshake import DAEMON_PROTOCOL_VERSION
@@ -39,6 +39,23 @@ async def test_chunks_arrive_unchanged(size):
     listener = await start_server(lambda: reply)
     peers = PeerPool(TcpNetwork([KEY]))
     assert await asyncio.gather(*(peers.call(listener.address, GetHealth(), 20) for _ in range(3))) == [reply] * 3
+
+
+@pytest.mark.parametrize("is_immediate", [False, True])
+@run_in_loop
+async def test_deferred_reply_carries_its_message_or_its_refusal(is_immediate):
+    def refuse_request():
+        raise RefusedError("no report")
+
+    def schedule_reply(send_reply):
+        return send_reply() if is_immediate else asyncio.get_running_loop().call_soon(send_reply)
+
+    builders = [refuse_request, lambda: LogData([])]
+    listener = await start_server(lambda: DeferredReply(schedule_reply, builders.pop()))
+    connection = await TcpNetwork([KEY]).connect(listener.address)
+    assert await connection.call(GetHealth(), 20) == LogData([])
+    with pytest.raises(RefusedError, match="no report"):
+        await connection.call(GetHealth(), 20)
 
 
 @run_in_loop

@@ -13,12 +13,13 @@ from runctl.controller.term import ActiveTerm
 from runctl.etcd.keys import find_key_slot, list_slot_key_ranges
 from runctl.etcd.mirror import KeySelection
 from runctl.etcd.store import Store
+from runctl.frontend.clock import get_monotonic_time
 from runctl.model.identifiers import CellId, SlotId
 from runctl.model.slot_ranges import compress_slots
 from runctl.model.spec import FIRST_CELL, ClusterSpec
 from runctl.node.context import NodeContext
 from runctl.node.link import ControllerLink
-from runctl.protocol.cells import STANDBY_HOLD_S, CellSummary, GetCellSummary
+from runctl.protocol.cells import STANDBY_HOLD_S, GetCellSummary
 from runctl.protocol.membership import (
     NOT_ACTIVE,
     HighWaterMarks,
@@ -55,7 +56,7 @@ class CellController(Controller[CellRollbackDetector]):
         self.add(NodeStop, self._membership.record_stop)
         router = Router()
         router.add(NodeExit, self._membership.record_exit)
-        router.add(GetCellSummary, self._get_summary)
+        router.add(GetCellSummary, self._send_summary)
         self._link = ControllerLink(node, router)
 
     def _create_term(self, term: int, record_message: Callable[[], None]) -> ActiveTerm:
@@ -184,10 +185,11 @@ class CellController(Controller[CellRollbackDetector]):
             await asyncio.sleep(rank * (CAMPAIGN_STAGGER_S if record else WARM_UP_S))
         return self._should_campaign() and await super()._confirm_campaign()
 
-    async def _get_summary(self, _: Connection, request: GetCellSummary) -> CellSummary:
+    async def _send_summary(self, connection: Connection, request: GetCellSummary) -> None:
+        arrival_time = get_monotonic_time() - connection.measure_receive_age()
         self._last_poll_time = self._membership.clock.time
         self._first_poll_time = min(self._first_poll_time, self._last_poll_time)
         await self._checked.wait_until(lambda: self.active, STANDBY_HOLD_S)
         if not isinstance(self.active, CellTerm):
             raise RefusedError(f"{self._node.node.name} is a standby", NOT_ACTIVE)
-        return await self.active.summaries.wait_for_summary(request)
+        connection.send(await self.active.summaries.wait_for_summary(request, arrival_time))

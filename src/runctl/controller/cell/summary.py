@@ -67,8 +67,9 @@ class SummaryBuilder:
             view.listeners.append(lambda *_: self._urgent.set())
         self._store.mirror.get_view(CONTROL).listeners.append(self._observe_control)
 
-    async def wait_for_summary(self, request: GetCellSummary) -> CellSummary:
-        arrival_time, slots = get_monotonic_time(), self._membership.spec.slots_by_id.keys()
+    async def wait_for_summary(self, request: GetCellSummary, arrival_time: float) -> CellSummary:
+        """`request` had reached this host at the monotonic `arrival_time`."""
+        slots = self._membership.spec.slots_by_id.keys()
         self._schedule_lag.observe_version(request.schedule_version)
         while (
             get_monotonic_time() < self._start_time + FIRST_SUMMARY_TIMEOUT_S
@@ -80,18 +81,19 @@ class SummaryBuilder:
                 async with asyncio.timeout(self._membership.timing.summary_interval_s):
                     await self._urgent.wait()
         self._urgent.clear()
-        return self._build_summary(get_monotonic_time() - arrival_time)
+        return self._build_summary(request.send_time, get_monotonic_time() - arrival_time)
 
     def _observe_control(self, _key: str, old: ControlRecord | None, new: ControlRecord | None) -> None:
         if (old and old.exclusions) != (new and new.exclusions):
             self._urgent.set()
 
-    def _build_summary(self, held_s: float) -> CellSummary:
+    def _build_summary(self, request_time: float, held_s: float) -> CellSummary:
         mirror, membership, spec = self._store.mirror, self._membership, self._membership.spec
         lag, conditions = self._lag.estimate_lag(spec.slots_by_id), self._list_conditions()
         draining_servers = self._store.directives.draining_servers if self._router.is_complete else ()
         return CellSummary(
             term=self._store.term,
+            request_time=request_time,
             held_s=held_s,
             control_revision=mirror.get_view(CONTROL).get_revision(),
             spec_revision=mirror.get_view(SPEC).get_revision(),

@@ -88,7 +88,7 @@ class RunTerm(ActiveTerm):
         self._agents: AgentTable | None = None
         self._own_mirror = own_mirror
         self._peers = PeerPool(node.network)
-        self.cells = cells = CellMonitor(store, membership, self._peers)
+        self.cells = cells = CellMonitor(store, membership, self._peers, self.router)
         self._transitions = TransitionReports()
         self._schedule_lag = ScheduleLagMonitor(store)
         self._followers = FollowerMonitor(store, membership, cells, clock, own_mirror.get_view(CHECKPOINTS))

@@ -2,8 +2,9 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
-from runctl.frontend.clock import DetectorClock
+from runctl.frontend.clock import DetectorClock, get_monotonic_time
 from runctl.health.run.capture_totals import compute_capture_rate
 from runctl.model.followers import FollowerStatus
 from runctl.model.health import Condition
@@ -14,7 +15,7 @@ from runctl.reconciliation.cells import CellMonitor
 from runctl.reconciliation.schedule_lag import ScheduleLagMonitor
 from runctl.reconciliation.servers.membership import Membership
 from runctl.reconciliation.term_store import TermStore
-from runctl.transport.connection import Connection, Router
+from runctl.transport.connection import Connection, DeferredReply, Router
 
 
 @dataclass(eq=False)
@@ -31,9 +32,13 @@ class HealthQueries:
     def add_handlers(self, router: Router) -> None:
         router.add(GetHealth, self._get_health)
 
-    async def _get_health(self, _connection: Connection, request: GetHealth) -> HealthReport:
+    def _get_health(self, connection: Connection, request: GetHealth) -> DeferredReply:
+        arrival_time = get_monotonic_time() - connection.measure_receive_age()
         self._schedule_lag.observe_version(request.schedule_version)
-        await self._cells.wait_for_summaries()
+        return DeferredReply(self._cells.call_after_summaries, partial(self._build_report, arrival_time))
+
+    def _build_report(self, arrival_time: float) -> HealthReport:
+        held_s = 0.0 if self._cells.has_outdated_summary() else get_monotonic_time() - arrival_time
         summaries_by_cell = self._cells.list_current_summaries()
         spec, summaries = self._membership.spec, summaries_by_cell.values()
         ages_s = [summary.max_unsaved_age_s for summary in summaries if summary.max_unsaved_age_s is not None]
@@ -55,6 +60,7 @@ class HealthQueries:
             tolerated_rack_loss_count=min(rack_counts) if len(rack_counts) == len(spec.cells) else None,
             followers=self._follower_statuses,
             cell_controllers=[self._cells.find_active_server(cell) for cell in spec.cell_ids],
+            held_s=held_s,
         )
 
 
