@@ -177,3 +177,7 @@ def test_openapi_describes_ticks_as_strings(api):
     document = api.create_http_client(api.expert_token).get("/api/v1/openapi.json").json()
     assert "get" in document["paths"]["/api/v1/status"]
     assert document["components"]["schemas"]["SlotInfo"]["properties"]["saved_tick"]["type"] == "string"
+
+
+def test_openapi_has_no_list_of_types_which_the_lowest_fastapi_refuses(api):
+    assert '"type":[' not in api.create_http_client(api.expert_token).get("/api/v1/openapi.json").text

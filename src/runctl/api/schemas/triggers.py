@@ -67,7 +67,13 @@ SlotSelection = Annotated[
     str,
     Field(pattern=r"^\s*[0-9]+(\s*[,-]\s*[0-9]+)*\s*$", max_length=MAX_SLOT_LIST_BYTES),
     BeforeValidator(_convert_slots),
-    WithJsonSchema({"type": ["string", "integer", "array"], "items": {"type": "integer"}, "examples": ["0-3,7"]}),
+    # FastAPI 0.115 cannot build its OpenAPI document from a list in "type".
+    WithJsonSchema(
+        {
+            "anyOf": [{"type": "string"}, {"type": "integer"}, {"type": "array", "items": {"type": "integer"}}],
+            "examples": ["0-3,7"],
+        }
+    ),
 ]
 
 
