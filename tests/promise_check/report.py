@@ -1,9 +1,12 @@
 """Applies every check to a record."""
 
+import json
+
 from tests.promise_check import data_checks, final_reads, follower_epochs, reply_checks, run_checks, trigger_checks
 from tests.promise_check.record import TICKS_PER_SECOND, compute_clock_offset, iterate_logs, list_calls, list_losses
 
 MAX_LISTED_VIOLATION_COUNT = 5
+REPORT_NAME = "report.json"
 
 
 def check_steps(record):
@@ -52,17 +55,27 @@ CHECKS = {
 }
 
 
-def build_report(record):
+def build_report(record, max_violation_count=MAX_LISTED_VIOLATION_COUNT):
     """A scenario that did not finish is a failure, and its incomplete record is not checked."""
     if record["errors"]:
         return {"ok": False, "errors": [*check_steps(record), *record["errors"]], "faults": record["faults"]}
     violations = {
-        check.__name__: {"promise": promise, "count": len(messages), "first": messages[:MAX_LISTED_VIOLATION_COUNT]}
+        check.__name__: {"promise": promise, "count": len(messages), "first": messages[:max_violation_count]}
         for promise, checks in CHECKS.items()
         for check in checks
         if (messages := list(check(record)))
     }
     return {"ok": not violations, "violations": violations, "coverage": measure_coverage(record)}
+
+
+def assert_promises(record, output_directory):
+    """Return the report. `output_directory` is that of `record_scenario`, and gets the report with every violation."""
+    report = build_report(record, max_violation_count=None)
+    (output_directory / REPORT_NAME).write_text(json.dumps(report, indent=2))
+    if not report["ok"]:
+        summary = json.dumps(build_report(record), indent=2)
+        raise AssertionError(f"{summary}\nThe full report, the record and the logs are in {output_directory}")
+    return report
 
 
 def measure_coverage(record):

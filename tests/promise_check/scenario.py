@@ -12,9 +12,8 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from datetime import UTC, datetime
-from functools import partial
 
 from tests.promise_check.data_checks import check_archive_copies, find_resume_tick
 from tests.promise_check.data_formats import summarize_file
@@ -29,9 +28,9 @@ from tests.promise_check.workload import Workload, request_running_state
 LONG_FAULT_S = 12.0
 SHORT_FAULT_S = 3.0
 TAKEOVER_LIMIT_S = 3.0
-# If no run has started after this time with 1% of a core for each controller, their share rises to 4.2% on `small`.
-MIN_CPU_DURATION_S = 30
-START_CPU_PERCENT_PER_SERVER = 0.3
+# Starved controllers are asked for a start until their fault has lasted this long. It then lasts LONG_FAULT_S more, and
+# must end within RETRY_TIMEOUT_S, for which the followers of final ticks wait for a controller.
+STARVED_START_TIMEOUT_S = 90.0
 FOLLOWER_COUNT = 6
 # `record_scenario` leaves these in its directory.
 RECORD_NAME, LOG_NAME = "record.json.gz", "cluster.log"
@@ -177,27 +176,25 @@ class Scenario:
             self._wait_until(f"takeover from the starved controllers on {servers}", are_all_replaced, TAKEOVER_LIMIT_S)
 
     def starve_all_controllers(self):
-        """A run starts during the fault, which then outlasts the ring. The racing operators go on.
+        """A run resumes during the fault, which then outlasts the ring. Then it stops, and a start is requested.
 
-        Whether 1% of a core suffices for a start depends on the machine's speed and the cluster's size. So the share
-        rises, without a pause in the fault, if no run has started in time. It is 1% again once one has.
+        The racing operators go on. Their stops are deferred until the end of the first part, because a start needs a
+        health report that confirms capture, and a resume does not.
         """
-        targets = self._list_processes("controller")
-        start_cpu_percent = min(100, START_CPU_PERCENT_PER_SERVER * len(self._client.get_json("/servers")))
-        limit_cpu = partial(self._run_command, "sim", "fault", "slow-cpu", *targets, "--cpu-percent=1")
-        options = [f"--cpu-percent={start_cpu_percent:g}"]
-        with self._inject_fault("slow-cpu", *targets, options=options, hides_progress=True):
-            limit_cpu(f"--duration={MIN_CPU_DURATION_S}s")
-            (run,) = self._client.get_json("/runs", limit=1)
-            self._client.send_run_command("stop")
-
-            def is_later_run_running():
-                is_running = request_running_state(self._client)
-                return is_running and self._client.get_json("/runs", limit=1)[0]["number"] > run["number"]
-
-            self._wait_until("start with starved controllers", is_later_run_running)
-            limit_cpu()
-            time.sleep(LONG_FAULT_S)
+        targets, options = self._list_processes("controller"), ["--cpu-percent=1"]
+        with ExitStack() as stack:
+            with self.workload.defer_stops():
+                self._wait_until("state=running", lambda: request_running_state(self._client))
+                stack.enter_context(self._inject_fault("slow-cpu", *targets, options=options, hides_progress=True))
+                deadline = time.monotonic() + STARVED_START_TIMEOUT_S
+                time.sleep(SHORT_FAULT_S)
+                self._wait_until(
+                    "state=paused", lambda: self._client.send_run_command("pause")["response"].get("state") == "paused"
+                )
+                self._wait_until("resume with starved controllers", lambda: request_running_state(self._client))
+                time.sleep(LONG_FAULT_S)
+            if self._restart_run_unless_degraded(deadline):
+                time.sleep(LONG_FAULT_S)
 
     def advance_frontend_clock(self):
         """One module's clock is 30 s ahead when an alert arrives."""
@@ -331,6 +328,28 @@ class Scenario:
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
+
+    def _restart_run_unless_degraded(self, deadline):
+        """Stop the run, request starts until the monotonic `deadline`, and return whether a later run was running.
+
+        The stop must finish, and only `degraded` health excuses a missing start.
+        """
+        (run,) = self._client.get_json("/runs", limit=1)
+        self._client.send_run_command("stop")
+        call_count = len(self._recorder.calls)
+        while time.monotonic() < deadline:
+            is_running = request_running_state(self._client)
+            if is_running and self._client.get_json("/runs", limit=1)[0]["number"] > run["number"]:
+                return True
+            time.sleep(0.1)
+        if (state := self._client.get_json(f"/runs/{run['number']}")["state"]) != "stopped":
+            raise ScenarioError(f"run={run['number']} has not stopped with starved controllers; state={state}")
+        starts = [call for call in self._recorder.calls[call_count:] if call["path"] == "/runs/start"]
+        refusals = [call["response"]["message"] for call in starts if call["status"] != 200]
+        if not any("is degraded" in message for message in refusals):
+            raise ScenarioError(f"no start with starved controllers; the last refusals were {refusals[-3:]}")
+        print_progress("No start with starved controllers, because health was degraded")
+        return False
 
     def _stop_races(self):
         self.workload.stop_operators()

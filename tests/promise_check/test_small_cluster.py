@@ -1,6 +1,4 @@
-import json
-
-from tests.promise_check.report import build_report
+from tests.promise_check.report import assert_promises
 from tests.promise_check.scenario import Scenario, record_scenario
 
 
@@ -11,8 +9,7 @@ def test_promises_hold_through_rack_losses_killed_leaders_and_a_blackout(tmp_pat
         Scenario.fail_rack_without_control_plane,
         Scenario.cut_all_power,
     )
-    report = build_report(record_scenario(tmp_path, "small", seed=1, dump_duration_s=8, steps=steps))
-    assert report["ok"], json.dumps(report, indent=2)
+    report = assert_promises(record_scenario(tmp_path, "small", seed=1, dump_duration_s=8, steps=steps), tmp_path)
     assert all(
         report["coverage"][key] for key in ("retried_call_count", "dump_count", "payload_bytes", "final_fragment_count")
     )

@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing, contextmanager, nullcontext
 
 from tests.promise_check.data_formats import STREAM_CODES, summarize_log_page
 from tests.promise_check.recorder import HttpClient, ScenarioError
@@ -43,9 +43,11 @@ class Workload:
         self._recorder = recorder
         self._races_ended, self._reads_ended = threading.Event(), threading.Event()
         self._executor = ThreadPoolExecutor(max_workers=64)
+        # Each operator holds its own while it sends a stop.
+        self._stop_locks = [threading.Lock() for _ in range(OPERATOR_COUNT)]
         self._operators = [
-            self._start_client(index, self._race_commands, random.Random(f"{seed}/{index}"))
-            for index in range(OPERATOR_COUNT)
+            self._start_client(index, self._race_commands, random.Random(f"{seed}/{index}"), stop_lock)
+            for index, stop_lock in enumerate(self._stop_locks)
         ]
         self._operators.append(self._start_client(0, self._restart_runs))
         self._readers = [self._start_client(index, self._poll_slots) for index in range(3)]
@@ -74,6 +76,14 @@ class Workload:
 
         self._readers.append(self._start_client(endpoint_index, call_repeatedly))
 
+    @contextmanager
+    def defer_stops(self):
+        """Wait for the stops in progress. An operator that draws another one sends it when the block has ended."""
+        with ExitStack() as stack:
+            for stop_lock in self._stop_locks:
+                stack.enter_context(stop_lock)
+            yield
+
     def stop_operators(self):
         self._races_ended.set()
         for future in self._operators:
@@ -93,12 +103,13 @@ class Workload:
 
         return self._executor.submit(run_client)
 
-    def _race_commands(self, client, generator):
+    def _race_commands(self, client, generator, stop_lock):
         # All operators wake at the same multiples of the interval, so that their commands overlap.
         while not self._races_ended.wait(-time.monotonic() % RACE_INTERVAL_S):
             (run,) = client.get_json("/runs", limit=1)
             (action,) = generator.choices(list(ACTION_WEIGHTS), ACTION_WEIGHTS.values())
-            call = client.send_run_command(action, **({} if action == "start" else {"run_number": run["number"]}))
+            with stop_lock if action == "stop" else nullcontext():
+                call = client.send_run_command(action, **({} if action == "start" else {"run_number": run["number"]}))
             client.switch_endpoint()
             client.get_json("/runs", limit=1)
             if generator.random() < 0.5:
