@@ -44,4 +44,5 @@ The effect on a whole cluster was not measured.
   and `loss_review` depend on.
 - A key's revision is assigned after the checksum is computed. A damaged revision can make one member decide a compare differently from the others.
 - Damage to the structure of the database can hide a key. If the member restarts from its own disk, so can a damaged key.
-- The damaged member keeps its value until it rejoins. While it is the leader, a member that rejoins can copy the damage.
+- A damaged member rejoins only when its supervisor's scrub, of 1,000 keys every 10 s, reaches the value (`tests/cluster/store/test_damaged_value.py`). Until then,
+  while it is the leader, a member that rejoins can copy the damage.

@@ -47,6 +47,7 @@ from runctl.etcd_supervisor.binary import EtcdBinaryError, describe_version_conf
 from runctl.etcd_supervisor.maintenance import Maintenance
 from runctl.etcd_supervisor.peer_sockets import TCP_TABLE_PATH, has_stalled_connection
 from runctl.etcd_supervisor.process import EtcdProcess, EtcdSettings
+from runctl.etcd_supervisor.scrub import DatabaseScrub
 from runctl.etcd_supervisor.wal import has_corrupt_record, read_cluster_id, read_log_position, read_member_id
 from runctl.model.formats import UnsupportedFormatError
 from runctl.model.health import format_names
@@ -92,6 +93,7 @@ class EtcdSupervisor:
         self._peers = PeerPool(context.network)
         self._process = EtcdProcess(context, settings)
         self._maintenance = Maintenance(store, self._server, settings, self._process)
+        self._scrub = DatabaseScrub(store, self._server)
         self._report = MemberReport(server=self._server.name, state=MemberState.WAITING, nonce="")
         self._adopt_members(context.spec.generation, list_member_servers(context.spec))
         self._newest_spec = context.spec
@@ -439,7 +441,7 @@ class EtcdSupervisor:
         await asyncio.sleep(min(POLL_INTERVAL_S * self._failure_count**2, MAX_RESTART_DELAY_S))
 
     async def _supervise_member(self) -> None:
-        """Return if the data directory is replaced or due for defragmentation, or the quorum is another cluster's."""
+        """Return if the data is replaced, damaged or due for defragmentation, or the quorum is another cluster's."""
         while not self._is_superseded():
             try:
                 if self._report.state is not MemberState.VOTER:
@@ -452,6 +454,8 @@ class EtcdSupervisor:
                         return
                     if status.is_leader:
                         await self._remove_undeclared_members()
+                    if await self._scrub.prepare_rejoin(self._report.member_servers):
+                        return
             except STORE_ERRORS as error:
                 logger.debug("will retry: %s", error)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S if self._report.state is MemberState.VOTER else POLL_INTERVAL_S)
