@@ -235,7 +235,7 @@ class CellMonitor:
     def _get_fresh_age(self) -> float:
         return 2 * self._membership.timing.summary_interval_s + STALL_TOLERANCE_S
 
-    def _is_fresh(self, cell: CellId, spec_generation: int) -> bool:
+    def _is_fresh(self, cell: CellId, spec_generation: int = 0) -> bool:
         entry = self._received.get(cell)
         return (
             entry is not None
