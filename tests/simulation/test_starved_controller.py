@@ -111,6 +111,7 @@ def test_health_permits_most_starts_while_all_controllers_are_starved(seed):
     async def play_script(cluster, operator):
         node_context = SimpleNamespace(node=cluster.spec.list_controllers()[0])
         context = SimpleNamespace(spec=cluster.spec, controller=operator.controller, node_context=node_context)
+        context.mirror = SimpleNamespace(get_view=lambda _: SimpleNamespace(get=lambda: cluster.spec))
         permitted_count = 0
         for _ in control_faults.limit_all_controllers(cluster, cpu_share=0.007):
             await asyncio.sleep(10)
