@@ -12,7 +12,7 @@
 | A run controller that has not seen the `apply` | It saw the change | The request names the generation. The controller waits for it, or raises the same condition. |
 | The API server's cached report | It was one progress interval old | A new generation discards it. |
 
-The last two were missed at first. A script on separate processes still got three false answers in the first 0.1 s, where the unchanged code had given nine in 0.3 s. The delay of 4.4 s was not reproduced there.
+The last two were missed at first. A script on separate processes still got three false answers in the first 0.1 s, where the unchanged code had given nine in 0.3 s. With all five fixes it got none, in 2 of 2 trials. The delay of 4.4 s was not reproduced there.
 
 Health refers to the `generation` in the same reply. An API server whose own watch lags still shows the previous one.
 
