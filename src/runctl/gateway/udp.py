@@ -52,13 +52,16 @@ class PortWriter:
                     self._writers[source_index].mark_loss(self._start_tick, tick)
                 tracker.add_frame(sequence, tick)
 
-    def seal_ticks(self, drained_tick: Tick, present_tick: Tick, drop_count: int) -> None:
-        """Every frame that arrived before `drained_tick` was written, or is one of `drop_count` new drops."""
+    def seal_ticks(self, drained_tick: Tick, present_tick: Tick, drop_count: int, count_delay_ticks: int = 0) -> None:
+        """Every frame that arrived before `drained_tick` was written, or is one of `drop_count` new drops.
+
+        Those were counted after `present_tick`, and at most `count_delay_ticks` after it.
+        """
         self._counters[PortCounter.KERNEL_DROPS] += drop_count
         self.record_missing_frames(drained_tick)
         for writer in self._writers:
             if drop_count:
-                writer.mark_loss(self._last_seal_tick - self._latency_ticks, present_tick)
+                writer.mark_loss(self._last_seal_tick - self._latency_ticks, present_tick + count_delay_ticks)
             writer.seal_due_ticks(drained_tick)
         self._last_seal_tick = present_tick
 
@@ -99,7 +102,9 @@ def receive_port(settings: FrontendSettings, directory: Path, port: UdpPort, con
             if abs(call_tick - sealed_tick) >= seal_interval_ticks:
                 if (backlog_seal_count := backlog_seal_count + 1) > MAX_BACKLOG_SEAL_COUNT:
                     drained_tick = Tick(max(drained_tick, call_tick - MAX_BACKLOG_SEAL_COUNT * seal_interval_ticks))
-                port_writer.seal_ticks(drained_tick, present_tick, datagrams.count_new_drops())
+                drop_count = datagrams.count_new_drops()
+                count_delay_ticks = max(0, clock.get_present_tick() - present_tick)
+                port_writer.seal_ticks(drained_tick, present_tick, drop_count, count_delay_ticks)
                 sealed_tick = call_tick
                 if not control.is_running():
                     port_writer.record_missing_frames(MAX_TICK)
