@@ -21,6 +21,9 @@ A failing member is left out if a working member's log is at least as long, or i
 place in the start order. Running members read their position again while another is failing, because the reported one dates from their start. A member that cannot
 read its log gives no report, so the others wait for it as for an absent one. Beside a quorum it rejoins as usual.
 
+A model tester then found that the first version could wait forever. With one server off, a member whose disk had failed for 10 s was left out because its log was
+covered, so the two waited for the absent one, and it never tried again. Failing members now stay in while the others could only wait.
+
 **Cost.** After a blackout, a member that fails permanently and has the strictly longest log now blocks the cold start, as an absent one does. The operator stops its
 server and runs `store recover`. Before, the others started without it, which loses a write if one of them also has an older disk.
 

@@ -78,9 +78,10 @@ def decide_start(
         return Wait("the other members have a leader; waiting to reach it and join as a learner")
 
     cluster_id = _choose_cluster_id(reports)
-    intact = _list_usable_reports(reports, cluster_id, len(member_servers))
+    is_anyone_awaited = not set(absent) <= set(skipped_servers)
+    intact = _list_usable_reports(reports, cluster_id, len(member_servers), is_anyone_awaited)
     is_every_write_present = _is_every_write_present(intact, len(member_servers))
-    if len(reports) < quorum or not (is_every_write_present or set(absent) <= set(skipped_servers)):
+    if len(reports) < quorum or (is_anyone_awaited and not is_every_write_present):
         return Wait(f"waiting for {', '.join(absent)}, which may hold the only copy of an acknowledged write")
 
     running = [report for report in reports if is_voting(report) and report.cluster_id in (cluster_id, None)]
@@ -116,12 +117,15 @@ def decide_start(
 
 
 def _list_usable_reports(
-    reports: Sequence[MemberReport], cluster_id: int | None, member_count: int
+    reports: Sequence[MemberReport], cluster_id: int | None, member_count: int, is_anyone_awaited: bool
 ) -> list[MemberReport]:
     holders = [report for report in reports if cluster_id and report.cluster_id == cluster_id and not report.is_damaged]
     working = [report for report in holders if not report.is_failing]
     if _is_every_write_present(working, member_count):
         return working
+    if is_anyone_awaited:
+        # Without the failing members, the others could only wait.
+        return holders
     longest_position = max((report.position for report in working), default=RaftPosition())
     return [report for report in holders if not report.is_failing or report.position > longest_position]
 

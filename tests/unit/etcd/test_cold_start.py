@@ -102,6 +102,13 @@ def test_failing_member_tries_again_beside_a_running_member_that_is_behind():
     assert [type(decision) for decision in decide_all(reports)[:2]] == [Wait, StartFromDisk]
 
 
+def test_failing_member_tries_again_while_the_others_could_only_wait_for_an_absent_one():
+    own = build_report("a", 9, is_failing=True, is_verified=True)
+    others = [build_report("b", 9, MemberState.VOTER, is_verified=True)]
+    assert decide_start(own, others, "abc") == StartFromDisk()
+    assert decide_start(own, others, "abc", skipped_servers=["c"]) == StartEmpty("b")
+
+
 @pytest.mark.parametrize(("index", "is_verified"), [(9, False), (5, True)])
 def test_failing_member_is_left_out_if_the_others_hold_its_writes(index, is_verified):
     others = [build_report(server, index, is_verified=is_verified) for server in "ab"]
