@@ -21,7 +21,7 @@ Skipping on A alone loses nothing.
 
 | Trial | Before | After |
 |---|---|---|
-| `small` on separate processes: writers pause in a dump, and three disks are wiped in the order above | Six logs unreadable, and the audit fails, in 1 of 1 | No loss, and the audit passes, in 1 of 1 |
+| `small` on separate processes: writers pause in a dump, and three disks are wiped in the order above | Six logs unreadable, and the audit fails, in 1 of 1 | No loss, and the audit passes, in 2 of 2 |
 | The same with all eight disks empty or old, in random order | Not run | No loss in 1 of 1 |
 | Simulation, all disks in random order | 1 of 12 seeds lost data | Not repeated |
 
