@@ -29,6 +29,8 @@ Most are in the decisions above, one file for each cause.
 | [cut-total-looks-exact](cut-total-looks-exact.md) | A part of a `packet_loss` total looked exact |
 | [late-alert-on-saturated-disks](late-alert-on-saturated-disks.md) | A late alert lost the ticks after its oldest ones |
 | [starved-start-depends-on-the-machine](starved-start-depends-on-the-machine.md) | The promise check required a run start from 1% of a core |
+| [starved-health-report-expires-in-transit](starved-health-report-expires-in-transit.md) | Starved controllers refused starts that their reports confirmed |
+| [dependency-releases-change-results](dependency-releases-change-results.md) | A new release of a dependency changed a commit's result |
 | [ended-mute-ignores-alerts](ended-mute-ignores-alerts.md) | A mute that had ended still made alerts start no dump |
 | [foreign-directory-entries](foreign-directory-entries.md) | A foreign directory among the manifests crashed the archiver |
 | [narrowed-exclusion-has-no-proposal](narrowed-exclusion-has-no-proposal.md) | A slot's return to dumps had no proposal |
