@@ -30,5 +30,7 @@ With the fix and the original step, five trials started after 18 to 58 s.
 It no longer fails if there is no start and one was refused for `degraded` health. It prints that outcome. Two tests in `simulation/test_starved_controller.py` require
 what that gives up, on virtual time: health must permit most starts at 0.7%, and a run must stop and another lose nothing at 1%.
 
+The test then passed ten of ten trials on four cores, most of them beside other tests at the lowest priority.
+
 **Still open:** Equally starved controllers changed their terms ten times in one fault of 147 s, and some terms ended before their winners became active. From reading, the
 grace of `_compute_grace` applies only after a controller has claimed its term. Each change delays a stop or a start by about 10 s.
