@@ -180,3 +180,51 @@ It ran `promise_check/test_checks.py` and `unit/sim/test_audit.py`, whose 196 ca
 |---|---|
 | `sim/audit/`, stored gaps | They were ignored or taken for altered data. Now they need a cause in the ledger and an exact total. A supervised slot has no ledger, so only its totals are checked. No cluster test audits a lossy link. |
 | `simulation/scenario.py`, `test_idle_writers.py`, `test_fast_logs.py`, `test_stream_writer.py` | They restore what the third review found weaker. |
+
+## Fifth review: settled clusters, starved controllers and the refill
+
+This review is by a model that wrote none of the changes. It read the diff of `tests`, `Makefile`, `.ci` and `docs/guarantees.md` from commit 9c36bbe0 to e514b98b; `src/runctl/sim` did not change.
+It ran no test and restored nothing. The trial counts are the authors'.
+
+### Starved controllers
+
+[The new `starve_all_controllers`](bugs/starved-start-depends-on-the-machine.md) is justified, and stricter than that of 9c36bbe0, which raised the CPU share. A start must be refused while health is `degraded`,
+so no step can require one at 1% of a core on every machine. Compared with 0.3.1:
+
+| Verdict | What |
+|---|---|
+| The same | All controllers have 1% throughout. A window must open among the racing operators, the fault then outlasts the ring, and nothing may be lost. The seeds and the checks are unchanged. |
+| Stricter | A pause and a resume must succeed during the fault. |
+| Weaker | The window that must open is a resume's. One refusal for `degraded` health, of any cause, excuses a missing start, and a passing test does not report that. Only the tests on virtual time require a start. |
+| Weaker | An operator who draws a stop sends nothing until the resumed window has outlasted the ring. The fault's longest planned duration is 102 s, and was 132 s. |
+
+It passed ten of ten trials, which does not exclude a rare failure. The stop still needs a starved controller within 90 s. And one request for a start can outlast that deadline, while the followers give up after 120 s.
+
+### Weaker
+
+| Tests | What can now pass | What remains |
+|---|---|---|
+| Clusters in `/dev/shm` | A sync takes almost no time, so a power loss rarely falls between a write and its sync. O_DIRECT's alignment and the page cache's eviction are not exercised. | No fault is vacuous: the simulator intercepts calls, and counts file sizes and synced lengths. `lab`, `cluster/storage`, the promise check, the benchmarks and the tests of etcd alone stay on disk. |
+| The wait for a settled cluster | A bug that needs a fault just after health becomes `healthy`, while leases change or a repair runs. | The promise check does not use the wait. A lease or a repair that never settles now fails the next test of a shared cluster. |
+| `console/test_faults.py`, the rack's failure | If the cell's controller is in that rack, a normal flush satisfies the headroom's bound. | The old bound held only through the disk's latency. A new test keeps it, and [the bug](bugs/failover-headroom-lost-with-controller.md) has an expected failure. |
+| `conftest.py`, `PYTHONHASHSEED` | Processes that would disagree because their sets have different orders. | Setting the variable overrides it. |
+| `test_work_budget.py` | A start may take 33 summaries instead of 32. | No other budget changed. |
+
+### As strict
+
+| Tests | Why |
+|---|---|
+| `scheduling.py`, `clusters.py`, `evidence.py` | A shared cluster ends only after a failure or its group's last test, and its fixture's final checks still run. Nothing is retried. |
+| `test_fault_matrix.py`, corrupt archive | `verify` now runs after the repair and not at a random point of it. The repair must restore the catalogue's SHA-256, which is new. |
+| `simulation/test_refill.py`, `unit/log/test_refill.py` | [A new answer](refill.md): a restarted node copies the ticks of a node that is down, and each epoch counts by itself. With every node up, it must still copy nothing. |
+| `test_cell_outage.py`, `test_transfers.py`, `test_drain_evidence.py`, `upgrade/load_keys.py` | They follow a new message, error type, signature or format. |
+| The other changed files | They gain cases, or change only addresses, directories, random payloads or the evidence of a failure. |
+
+### Stricter
+
+| Tests | Why |
+|---|---|
+| `test_alarm_causes.py`, `test_shift.py`, `console/test_faults.py` | They filter no alarm. With less than 24 GB of free memory their clusters are on disk again, where a stall can fail them. |
+| `simulation/test_refill.py` | Two expected failures became assertions. |
+| `lab` | On CI, a lack of memory or disk space fails the tests instead of skipping them. |
+| `docs/guarantees.md` | It promises more after an `apply` and for disks that return empty or old, and withdraws nothing. The lent disk that is not refilled is a known exception. |
