@@ -32,8 +32,8 @@ def test_event_has_the_headroom_of_a_stall_before_the_takeover(are_controllers_d
             await asyncio.sleep(15)
         events = [event for event in cluster.read_table(EVENTS).values() if event.kind == "failover"]
         [headroom_s, *_] = [event.min_ring_headroom_s for event in events if 0 in event.slots]
-        assert headroom_s is None or headroom_s < cluster.spec.ring_depth_s - STALL_DURATION_S, (
-            f"the event omits the stall: {headroom_s=}"
-        )
+        assert (
+            are_controllers_down and headroom_s is None
+        ) or headroom_s < cluster.spec.ring_depth_s - STALL_DURATION_S, f"the event omits the stall: {headroom_s=}"
 
     run_health_script(play_script, edit_spec=use_two_replicas)

@@ -41,8 +41,8 @@ def check_failover_headroom(cluster, page, is_controller_lost):
     events = wait_until(lambda: cluster.client.list_events(kind="failover"))
     headroom_s = min(event.min_ring_headroom_s for event in events)
     # The age of a fragment counts from its end.
-    detection_s = derive_timing(cluster.spec).standby_delay_s - to_seconds(cluster.spec.grid_ticks)
-    min_age_s = cluster.spec.flush_interval_s if is_controller_lost else detection_s
+    delay_s = cluster.spec.flush_interval_s if is_controller_lost else derive_timing(cluster.spec).standby_delay_s
+    min_age_s = delay_s - to_seconds(cluster.spec.grid_ticks)
     assert 0 < headroom_s < cluster.spec.ring_depth_s - min_age_s
 
     def get_min_headroom(client):
