@@ -16,3 +16,6 @@ The change time would also catch a forged modification time, but the rename that
 **Test.** The first three of `tests/unit/archive/test_stored_bytes.py`, which fail without the fix.
 
 **Cost.** Two more `stat` calls per file at a start. Damage that keeps both size and time is still left to the scrub.
+
+A model tester then truncated a copy while its archiver ran, and kept the modification time. The first fix compared sizes only at a start and when a file returns.
+The watch of the directory now compares them too.

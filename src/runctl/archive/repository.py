@@ -328,7 +328,7 @@ class FileRepository:
         names = sorted({path.name.removesuffix(suffix) for path in paths} - listed_names)
         copies = map(self._load_copy, filter(Path.exists, map(self._get_manifest_path, names)))
         return [
-            (copy, self.read_modification_time(copy.file.name, copy.state), self._has_recorded_size(copy))
+            (copy, self.read_modification_time(copy.file.name, copy.state), self.has_recorded_size(copy))
             for copy in copies
             if copy and copy.state is not CopyState.STAGED
         ]
@@ -350,12 +350,12 @@ class FileRepository:
     def _detect_offline_change(self, copy: FileCopy, check_time: int) -> None:
         """Have the scrubber check `copy` at once if it has changed since `check_time`, when it was last verified."""
         name = copy.file.name
-        if not self._has_recorded_size(copy):
+        if not self.has_recorded_size(copy):
             self.set_read_error(name, f"its size is not the manifest's size_bytes={copy.file.size_bytes}")
         elif (self.verified_modification_times[name] or 0) > check_time:
             self.verified_modification_times[name] = check_time
 
-    def _has_recorded_size(self, copy: FileCopy) -> bool:
+    def has_recorded_size(self, copy: FileCopy) -> bool:
         try:
             return self.get_path(copy.file.name, copy.state).stat().st_size == copy.file.size_bytes
         except OSError:

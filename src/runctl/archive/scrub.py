@@ -100,16 +100,23 @@ class Scrubber:
             except OSError as error:
                 logger.warning("cannot list the copies in %s: %s", repository.directory, error)
             copies = [copy for copy in repository.copies.values() if copy.state is not CopyState.STAGED]
-            for name, actual_time in (await asyncio.to_thread(self._read_modification_times, copies)).items():
-                if (
-                    actual_time != repository.verified_modification_times.get(name)
-                    and name not in repository.read_errors
-                ):
+            for name, actual_time, is_resized in await asyncio.to_thread(self._read_file_states, copies):
+                is_changed = is_resized or actual_time != repository.verified_modification_times.get(name)
+                if is_changed and name not in repository.read_errors:
                     await self.start_check(name)
             await asyncio.sleep(max(_MIN_LISTING_INTERVAL_S, len(copies) / _LISTED_FILES_PER_S))
 
-    def _read_modification_times(self, copies: list[FileCopy]) -> dict[str, int | None]:
-        return {copy.file.name: self._repository.read_modification_time(copy.file.name, copy.state) for copy in copies}
+    def _read_file_states(self, copies: list[FileCopy]) -> list[tuple[str, int | None, bool]]:
+        """Return each name and modification time, and whether a copy that counts as intact has another size."""
+        repository = self._repository
+        return [
+            (
+                copy.file.name,
+                repository.read_modification_time(copy.file.name, copy.state),
+                copy.state is CopyState.PUBLISHED and not repository.has_recorded_size(copy),
+            )
+            for copy in copies
+        ]
 
 
 def _sort_by_check_time(repository: FileRepository, names: list[str]) -> list[str]:

@@ -43,6 +43,13 @@ async def test_file_that_was_truncated_before_the_start_is_never_reported_as_int
 
 
 @run_in_loop
+async def test_file_that_is_truncated_while_the_archiver_runs_is_checked_at_once(tmp_path):
+    repository, _ = await serve_published_file(tmp_path)
+    truncate_with_same_time(repository.get_path(NAME))
+    await scrub_until_reported(repository, CopyState.DAMAGED)
+
+
+@run_in_loop
 async def test_file_that_returns_truncated_is_never_reported_as_intact(tmp_path):
     repository, _ = await serve_published_file(tmp_path)
     moved_path = repository.get_path(NAME).rename(tmp_path / "moved")
