@@ -5,6 +5,7 @@ Each file records one decision: the problem, the options, their figures and what
 one process that did the work of both kinds.
 
 A **record** has measurements or findings at the commits that it names, and no decision that could be superseded.
+The history between 0.3.1 and the candidate for 0.4.0 was lost, so the commits and branches of that time that these files name no longer exist.
 
 ## The log and failover
 
@@ -97,6 +98,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 
 | File | Subject | Status |
 |---|---|---|
+| [value-checksums](value-checksums.md) | Checksums of etcd's values and of JSON files. | Holds |
 | [etcd-client](etcd-client.md) | Probes, resends, and a receipt that applies each commit once. | Holds |
 | [etcd-members](etcd-members.md) | A member that restarts rejoins as a learner. | Holds |
 | [etcd-memory](etcd-memory.md) | Settings that bound etcd's memory. | Holds |
@@ -136,6 +138,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 
 | File | Subject | Status |
 |---|---|---|
+| [confirmed-archive-copies](confirmed-archive-copies.md) | Health counts only confirmed archive copies. | Holds |
 | [export-of-fast-slots](export-of-fast-slots.md) | Repair, archiving and `export` at the real rate. | Holds |
 | [archive-and-retention](archive-and-retention.md) | Logs are archived, not runs. A file is staged, catalogued and then published. | Holds in part. [rebuilding-extent-logs](rebuilding-extent-logs.md) changes where files end, and [archive-throughput](archive-throughput.md) how dumps are divided. |
 | [one-record-per-tick](one-record-per-tick.md) | One extent, file or loss accounts for each tick. | Holds |
@@ -173,6 +176,8 @@ A **record** has measurements or findings at the commits that it names, and no d
 
 | File | Subject | Status |
 |---|---|---|
+| [ci-runs](ci-runs.md) | Every full CI run of the candidate for 0.4.0. | Record |
+| [flaky-tests](flaky-tests.md) | The tests that failed now and then, their causes and their trials. | Record |
 | [real-rate-instrument](real-rate-instrument.md) | A cheap front-end, audit and checksum disk. | Holds |
 | [sustained-disk-rate](sustained-disk-rate.md) | The loaded benchmarks use the rate that the disk sustains. | Holds |
 | [seeded-simulation](seeded-simulation.md) | The real daemons on virtual time, and what the seeds found. | Holds |
@@ -193,6 +198,7 @@ A **record** has measurements or findings at the commits that it names, and no d
 
 | File | Subject | Status |
 |---|---|---|
+| [promises](promises.md) | What the documents of 0.4.0 promise beyond 0.3.1, with each promise's test, and the added limits. | Record |
 | [promise-check](promise-check.md) | The independent checks of P1 to P6, and their findings. | Record |
 | [promise-check-backfill](promise-check-backfill.md) | Why the promise check had no verdict on `lab`, and its first one. | Record |
 | [release-checks-0.4.0](release-checks-0.4.0.md) | Every benchmark trial and fault campaign before release 0.4.0. | Record |

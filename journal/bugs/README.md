@@ -2,6 +2,31 @@
 
 Each file has one bug's finder, cause, fix, test and cost. Some arose from another fix. The open ones are in the [known issues](../../docs/known-issues.md).
 
+## Bugs that the last checks of 0.4.0 found
+
+| File | Subject |
+|---|---|
+| [agent-alert-bit-flip](agent-alert-bit-flip.md) | One inverted bit in `alerts.json` started a dump of 18 days, or kept a server down |
+| [archive-file-changed-while-down](archive-file-changed-while-down.md) | An archive file that changed while its archiver was down counted as a copy |
+| [busy-refusals-are-not-counted](busy-refusals-are-not-counted.md) | Most `busy` refusals were missing from the dead time |
+| [download-accepts-failed-sync](download-accepts-failed-sync.md) | A repeated download confirmed bytes whose sync had failed |
+| [drops-in-a-stall-get-no-gap](drops-in-a-stall-get-no-gap.md) | Frames that the kernel dropped during a stall of the UDP receiver got no gap |
+| [etcd-bit-flip-crashes-control-plane](etcd-bit-flip-crashes-control-plane.md) | One undecodable etcd value crashed every controller and API server |
+| [etcd-bit-flip-trims-saved-data](etcd-bit-flip-trims-saved-data.md) | One inverted bit in etcd's database deleted both copies of saved data |
+| [failed-archiver-counts-as-holder](failed-archiver-counts-as-holder.md) | A failed archiver counted as a holder for five minutes |
+| [failed-directory-sync-leaves-files](failed-directory-sync-leaves-files.md) | Commands failed on a directory's sync, but left their files |
+| [failover-headroom-lost-with-controller](failover-headroom-lost-with-controller.md) | A failover's event overstates the headroom if the controller fails too |
+| [passing-disk-error-discards-etcd-logs](passing-disk-error-discards-etcd-logs.md) | A passing disk error discarded etcd's only current logs |
+| [raised-replica-count-is-healthy](raised-replica-count-is-healthy.md) | Health stayed `healthy` after `replica_count` rose |
+| [read-error-condemns-stored-ticks](read-error-condemns-stored-ticks.md) | A shortage of descriptors marked intact ticks as damaged |
+| [recorders-share-one-rack](recorders-share-one-rack.md) | The loss of one rack destroyed accepted trigger decisions |
+| [refill-never-starts](refill-never-starts.md) | A disk that had lost data was not always refilled |
+| [refill-skips-duplicated-ticks](refill-skips-duplicated-ticks.md) | The refill skipped ticks that two writers had saved |
+| [returned-server-never-finds-etcd](returned-server-never-finds-etcd.md) | A server that missed the replacement of all members never found etcd |
+| [silent-archiver-hides-missing-copies](silent-archiver-hides-missing-copies.md) | One silent archiver hid every missing archive copy |
+| [stalled-producer-hides-trigger-records](stalled-producer-hides-trigger-records.md) | Triggers that were accepted while a front-end's producer hung got no record |
+| [store-recover-accepts-a-revoked-token](store-recover-accepts-a-revoked-token.md) | `store recover` accepted a token whose revocation its API server had missed |
+
 ## Bugs of 0.3.1
 
 Most are in the decisions above, one file for each cause.

@@ -24,7 +24,10 @@ read its log gives no report, so the others wait for it as for an absent one. Be
 A model tester then found that the first version could wait forever. With one server off, a member whose disk had failed for 10 s was left out because its log was
 covered, so the two waited for the absent one, and it never tried again. Failing members now stay in while the others could only wait.
 
-**Cost.** After a blackout, a member that fails permanently and has the strictly longest log now blocks the cold start, as an absent one does. The operator stops its
-server and runs `store recover`. Before, the others started without it, which loses a write if one of them also has an older disk.
+The tester also showed that one failing disk blocked a cold start of three members, if it had the longest log. That is usual for a leader that loses power last. We had
+accepted this as a cost, because the other two lack a write if one of them has an older disk. But that takes two disk faults, and a cold start beside an empty disk
+takes the same risk. So a working majority now starts without its failing members.
+
+**Cost.** If most members fail permanently with intact logs, the store stays down until an operator repairs or empties their disks.
 
 **Tests.** `tests/cluster/store/test_store_disk_errors.py`, `test_store_log.py` and `tests/unit/etcd/test_cold_start.py`.

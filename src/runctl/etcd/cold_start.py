@@ -8,7 +8,8 @@ member holds every such write, and so does the longest log. Exactly a majority s
 needs all their votes, so Raft elects nobody whose log is shorter. The others then join as learners.
 
 Only a checksum shows that a log is damaged. A member on which etcd merely keeps exiting is left out only if the others
-hold every write that it could hold. Otherwise it tries again, because its disk may be failing only for a while.
+are a majority with data, or one of them has a log that is as long. Otherwise it tries again, because its disk may be
+failing only for a while.
 
 A member that has to start without data takes its member ID from the running member with the lowest URL, which can be
 one whose log ends before that ID was assigned. So it waits until the running members agree on the IDs. One that
@@ -126,6 +127,9 @@ def _list_usable_reports(
     if is_anyone_awaited:
         # Without the failing members, the others could only wait.
         return holders
+    if len(working) >= compute_quorum(member_count):
+        # As after the loss of the failing disks, one of these has each acknowledged write.
+        return working
     longest_position = max((report.position for report in working), default=RaftPosition())
     return [report for report in holders if not report.is_failing or report.position > longest_position]
 

@@ -87,6 +87,10 @@ def test_failing_members_never_give_way_to_a_shorter_log(servers):
             build_report(server, indexes[server], is_failing=is_failing and indexes[server] is not None)
             for server, is_failing in zip(servers, are_failing, strict=True)
         ]
+        working_count = sum(bool(report.cluster_id and not report.is_failing) for report in reports)
+        # An older disk beside failing ones is a second fault, like an older disk beside empty ones.
+        if any(are_failing) and {0, 2} & set(indexes.values()) and working_count >= compute_quorum(len(servers)):
+            continue
         kept_indexes = []
         for _ in servers:
             for report, decision in zip(reports, decide_all(reports, servers), strict=True):
@@ -109,8 +113,8 @@ def test_failing_member_tries_again_while_the_others_could_only_wait_for_an_abse
     assert decide_start(own, others, "abc", skipped_servers=["c"]) == StartEmpty("b")
 
 
-@pytest.mark.parametrize(("index", "is_verified"), [(9, False), (5, True)])
-def test_failing_member_is_left_out_if_the_others_hold_its_writes(index, is_verified):
+@pytest.mark.parametrize(("index", "is_verified"), [(9, False), (5, False), (5, True)])
+def test_failing_member_is_left_out_beside_a_working_majority(index, is_verified):
     others = [build_report(server, index, is_verified=is_verified) for server in "ab"]
     decisions = decide_all([*others, build_report("c", 9, is_failing=True)])
     assert [type(decision) for decision in decisions] == [StartFromDisk, StartFromDisk, Wait]
