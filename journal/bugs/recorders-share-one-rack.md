@@ -9,7 +9,7 @@ counted none as incomplete, and every further trigger failed, even on the workin
 slots are usually numbered rack by rack.
 
 **Fix.** One function, `spread_frontends`, now orders front-ends for both purposes. An `apply` keeps the present recorders, unless they share one rack while the module
-has front-ends in another. It then adds some. That changes no existing slot's streams when the other rack's front-end is new, so it works during a run.
+has front-ends in another. It then adds one there. The first version chose all three anew, and a model tester showed that this could change an old slot's streams, which a run refuses.
 
 **Remaining.** If all front-ends of a run are in one rack, no second rack can record a decision.
 

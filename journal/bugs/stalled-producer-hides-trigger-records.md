@@ -12,4 +12,9 @@ as they already were in that case. A front-end without recent triggers behaves a
 
 Refusing triggers during a stall was the first idea. It leaves those that were accepted just before the stall was noticed.
 
+**Open: the fix hides the stall.** A model tester found that writers detect a stalled front-end only by its unchanged newest tick. So while triggers arrive, status now
+says `slots_not_saving` instead of `slots_frontend_clock_stopped`, and the raw ticks are lost as `ring_overrun` instead of `frontend_down`, in 2 of 2 trials. No more data is lost.
+The fix stays, because accepted triggers without a record are worse. The untried rule: a stream whose results stay empty below the newest tick has stopped. It must not
+apply to results that are empty because the reply is full. `tests/unit/frontend/test_stalled_stream.py` has the expected failure.
+
 **Test.** `test_decision_becomes_readable_while_every_producer_is_stalled` in `tests/unit/ring/test_open_frontend.py`.

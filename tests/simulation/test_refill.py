@@ -77,6 +77,20 @@ def test_both_disks_of_a_copyset_lose_their_data_in_turn(is_empty, outage):
     run_script(play_script, max_age_s=0.5, edit_spec=use_two_replicas)
 
 
+def test_wiped_disk_takes_no_copies_for_a_silent_node_of_another_nodeset():
+    async def play_script(cluster, operator):
+        silent_node, _ = await save_dump(operator)
+        lease = cluster.read_slot_record(LOG[0]).list_valid_leases()[0]
+        wiped_node = min(cluster.disks.keys() - {replica.node for replica in lease.nodeset})
+        for _ in faults.pause_control_plane(cluster):
+            for _ in faults.pause_nodes(cluster, [silent_node]):
+                await restore_snapshots_in_turn(cluster, [wiped_node], {wiped_node: {}})
+                held = cluster.daemons[wiped_node].service.log.index.describe_log(LOG).held
+                assert not [part for part in held if part.epoch in lease.epochs]
+
+    run_script(play_script, edit_spec=use_six_racks_with_few_slots)
+
+
 def find_duplicate_holders(cluster):
     """For a tick that two writers have saved on three nodes, return those nodes, and last the one that both used.
 

@@ -26,11 +26,14 @@ def assign_trigger_streams(spec: ClusterSpec, previous: ClusterSpec | None = Non
         domains = spec.failure_domains_by_frontend
         # Streams cannot change during a run, so the recorders stay until too few of them, or of their domains, remain.
         recorders = [slot for slot in slots if Stream.DECISIONS in streams[slot.slot]]
-        required_domain_count = min(MIN_RECORDER_COUNT, len({domains[slot.frontend] for slot in slots}))
-        domain_count = len({domains[slot.frontend] for slot in recorders})
-        if len(recorders) < MIN_RECORDER_COUNT or domain_count < required_domain_count:
-            for slot_id in _select_recorders(slots, domains):
-                streams[slot_id].add(Stream.DECISIONS)
+        used_domains = {domains[slot.frontend] for slot in recorders}
+        added_slots = []
+        if len(recorders) < MIN_RECORDER_COUNT:
+            added_slots = _select_recorders(slots, domains)
+        elif len(used_domains) < MIN_RECORDER_COUNT:
+            added_slots = [slot.slot for slot in slots if domains[slot.frontend] not in used_domains][:1]
+        for slot_id in added_slots:
+            streams[slot_id].add(Stream.DECISIONS)
     return replace(spec, slots=tuple(_set_trigger_streams(slot, streams.get(slot.slot, ())) for slot in spec.slots))
 
 

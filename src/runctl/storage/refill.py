@@ -133,14 +133,25 @@ class DiskRefiller:
             for slot, lease in reply.leases:
                 leases[slot].add(lease)
 
-        # A silent node may have the copy that seems to be missing. But an older disk looks the same, so it is copied.
+        def may_copy(slot: SlotId, epoch: Epoch) -> bool:
+            """A silent node may have the copy that seems to be missing, but an older disk looks the same.
+
+            So the members of its nodesets copy anyway. Other nodes wait, or its data would take the room for their own.
+            """
+            nodeset = {replica.node for lease in leases[slot] if epoch in lease.epochs for replica in lease.nodeset}
+            return own_node.name in nodeset or nodeset.isdisjoint(silent_names)
+
         plan: RefillPlan = {}
         for log_id, log_holders in holders.items():
             if spec.find_slot_cell(slot := log_id[0]) in cells:
                 sources = plan_refill(
                     log_holders, own_node.name, own_node.server.rack, spec.replica_count, leases[slot]
                 )
-                plan |= {(log_id, epoch, source): ranges for (epoch, source), ranges in sources.items()}
+                plan |= {
+                    (log_id, epoch, source): ranges
+                    for (epoch, source), ranges in sources.items()
+                    if may_copy(slot, epoch)
+                }
             await asyncio.sleep(0)
         return plan, not silent_names
 

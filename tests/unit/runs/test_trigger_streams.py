@@ -75,6 +75,11 @@ def test_recorder_is_added_when_all_are_in_one_of_several_racks(previous_racks, 
     assert list_slots(assign_trigger_streams(build_spec_in_racks(racks), previous), Stream.DECISIONS) == [0, 1, 2, 3]
 
 
+def test_frontend_in_a_second_rack_changes_no_other_slot():
+    previous = assign_trigger_streams(build_spec_in_racks("aaa"), assign_trigger_streams(build_spec_in_racks("aa")))
+    assert list_slots(assign_trigger_streams(build_spec_in_racks("aaab"), previous), Stream.DECISIONS) == [0, 1, 3]
+
+
 def test_slots_keep_their_streams_and_the_file_shows_no_change_of_them():
     previous = assign_trigger_streams(build_spec(range(2, 10), 2))
     extended = assign_trigger_streams(build_spec(range(10), 2))
