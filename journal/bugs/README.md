@@ -6,6 +6,7 @@ Each file has one bug's finder, cause, fix, test and cost. Some arose from anoth
 
 | File | Subject |
 |---|---|
+| [nodesets-gain-room-too-late](nodesets-gain-room-too-late.md) | A starved controller added borrowed disks to its nodesets too late |
 | [agent-alert-bit-flip](agent-alert-bit-flip.md) | One inverted bit in `alerts.json` started a dump of 18 days, or kept a server down |
 | [archive-file-changed-while-down](archive-file-changed-while-down.md) | An archive file that changed while its archiver was down counted as a copy |
 | [busy-refusals-are-not-counted](busy-refusals-are-not-counted.md) | Most `busy` refusals were missing from the dead time |

@@ -16,3 +16,7 @@ A lent disk that has left all of the borrower's nodesets [stays open](../refill.
 **Tests:** `tests/simulation/test_refill.py`. Two expected failures now pass, and the other cases have new tests. None of these cases was run on separate processes.
 
 **Cost:** see [when it starts](../refill.md#when-it-starts). The effect of the added copies on a dump at real rates was not measured.
+
+**A regression of this fix.** A model tester saw by reading that a wiped disk now copied every tick that seemed to lack a copy, also for nodesets that never listed it. Beside a silent
+rack, that could fill the disk before its own ticks were restored. A node outside a lease's nodeset now waits while a member of that nodeset is silent
+(`test_wiped_disk_takes_no_copies_for_a_silent_node_of_another_nodeset`).

@@ -31,7 +31,7 @@ class NodesetAllocator:
         self._current_nodes: set[str] = set()
 
     def set_selector(self, selector: NodesetSelector) -> dict[SlotId, bool]:
-        """Return the slots whose nodesets may change or were not ideal, each with whether one lacks a spare node."""
+        """Return the slots whose nodesets may change or were not ideal, each with whether a change is urgent."""
         previous, self.selector = self.selector, selector
         self._current_nodes.clear()
         slots: dict[SlotId, bool] = {}
@@ -39,7 +39,7 @@ class NodesetAllocator:
             for nodeset in {lease.nodeset for lease in leases.values()}:
                 is_ideal = selector.is_ideal(nodeset) and previous.is_ideal(nodeset)
                 if not is_ideal or self._lacks_local_node(node, nodeset):
-                    is_urgent = not selector.has_spare_node(nodeset)
+                    is_urgent = not selector.has_spare_node(nodeset) or selector.can_gain_room(nodeset)
                     slots |= {slot: is_urgent or slots.get(slot, False) for slot in leases}
         return slots
 

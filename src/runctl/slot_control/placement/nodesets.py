@@ -60,6 +60,15 @@ class NodesetSelector:
         racks = {node.rack for node in nodes if node.name not in unreachable_nodes}
         return len(racks) - self.replica_count
 
+    def can_gain_room(self, nodeset: Nodeset) -> bool:
+        """Return whether another nodeset has a copyset that would take runs after a dump, and `nodeset` has none."""
+        return (
+            self._count_racks_with_room(nodeset) < self.replica_count <= self._count_racks_with_room(self._best_nodeset)
+        )
+
+    def _count_racks_with_room(self, nodeset: Nodeset) -> int:
+        return len({node.rack for node in self.list_working_nodes(nodeset) if _takes_runs_after_dump(node)})
+
     def is_ideal(self, nodeset: Nodeset) -> bool:
         return self.has_spare_node(nodeset) and not self.can_improve(nodeset)
 
