@@ -14,14 +14,16 @@ from runctl.api.schemas.triggers import TriggerDecision
 from runctl.api_server.triggers.dispatcher import TriggerDispatcher
 from runctl.config import load_config
 from runctl.etcd.store import StoreUnavailableError
-from runctl.model.identifiers import NodeKind
+from runctl.model.identifiers import NodeKind, Stream
 from runctl.model.run_state_cache import RunStateCache
 from runctl.model.spec import PlacementSpec
-from runctl.model.ticks import to_ticks
+from runctl.model.ticks import clip_ranges, to_ticks
 from runctl.protocol.clock import RelayDecisions
 from runctl.protocol.frontend import SubmitDecisions
 from runctl.protocol.membership import GetMarks, GetRunStateCache, HighWaterMarks, MarksReport, RunStateCacheReport
 from runctl.runs import transitions
+from runctl.runs.coverage import compute_coverage
+from runctl.runs.exclusions import exclude_slots
 from runctl.transport.connection import Router
 from runctl.transport.peers import PeerPool
 from tests.simulation.network import Fabric, SimulatedNetwork
@@ -29,7 +31,7 @@ from tests.simulation.virtual_loop import Process, run_on_virtual_time
 from tests.support.run_control import ControlScenario
 from tests.support.trigger_frontend import ModelFrontend, count_refusals
 
-SPEC = load_config("""
+CONFIG_TEXT = """
 name: test
 sites:
   - name: s
@@ -47,7 +49,8 @@ modules:
 trigger_types:
   - {name: cosmic, before_s: 0.001, after_s: 0.002}
   - {name: slow, before_s: 0.001, after_s: 0.002, max_rate_hz: 10}
-""")
+"""
+SPEC = load_config(CONFIG_TEXT)
 START_TIME_S = 1.8e9
 MAX_REPLY_S = 0.2
 
@@ -418,3 +421,25 @@ def test_cannot_cut_is_recorded_as_dead_time(uncut_count):
         assert count_refusals(cluster.frontends) == {"cannot_cut": 1}, "the refusal is not recorded"
 
     run_scenario(refuse_trigger)
+
+
+@pytest.mark.xfail(
+    reason="one module has both copies, and an exclusion has no tail; see journal/bugs/exclusion-drops-triggers.md",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^no copy of the accepted decision is captured"),
+)
+def test_accepted_decision_is_captured_although_its_module_is_excluded_before_its_tick():
+    async def exclude_first_module(cluster):
+        tick = cluster.get_present_tick() + to_ticks(0.5)
+        assert (await cluster.send_trigger(id="a", slots="0", tick=tick)).disposition == "accepted"
+        cluster.scenario.apply_transition(cluster.get_time_s(), exclude_slots, frozenset(range(4)), True, "repair")
+        await asyncio.sleep(2)
+        # A front-end appends the decision at its tick. Front-end N has the slots 2N and 2N + 1.
+        slots = [slot for slot in spec.slots_by_id if "a" in cluster.frontends[slot // 2].recorded]
+        coverages = [compute_coverage(cluster.scenario.get_run(1), slot).get(Stream.DECISIONS) for slot in slots]
+        is_captured = any(clip_ranges(item.requested, tick, tick + 1) for item in coverages if item)
+        assert is_captured, "no copy of the accepted decision is captured"
+
+    second_module = '  - name: m2\n    frontends:\n      - {address: "f2'
+    spec = load_config(CONFIG_TEXT.replace('      - {address: "f2', second_module))
+    run_scenario(exclude_first_module, spec=spec)

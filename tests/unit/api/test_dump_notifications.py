@@ -90,6 +90,26 @@ def test_refused_notification_raises_an_alarm_and_is_delivered_by_the_next_serve
     wait_until(lambda: sorted(set(webhook.list_dump_events())) == ["complete", "started"])
 
 
+@pytest.mark.xfail(
+    reason="a new server skips dumps that precede the latest apply; see journal/bugs/apply-drops-dump-notification.md",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the refused notifications are dropped"),
+)
+def test_refused_notification_is_delivered_by_the_next_server_after_an_apply(api, webhook):
+    webhook.status = 500
+    stop_tick = api.client.send_alert().stop_tick
+    wait_until(lambda: webhook.request_count and api.client.get_clock().present_tick > stop_tick + to_ticks(1))
+    api.apply_edit(lambda config: config["dump"].update(duration_s=2))
+    api.stop_server(api.endpoint)
+    client = api.create_client(endpoints=[api.start_server("second")])
+    webhook.status = 200
+    wait_until_ready(client)
+    # The outcome of this drill follows the new server's notifications of earlier dumps.
+    client.send_alert(is_drill=True)
+    wait_until(lambda: any(body["key"].startswith("drill_complete/") for body in webhook.bodies))
+    assert any(body["key"].startswith("dump_") for body in webhook.bodies), "the refused notifications are dropped"
+
+
 def test_restarted_server_does_not_repeat_what_was_delivered(api, webhook):
     api.client.send_alert()
     wait_until(

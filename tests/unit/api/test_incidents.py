@@ -199,3 +199,28 @@ def test_backlogs_without_a_fault_are_separate_incidents_with_their_bottlenecks(
         for time, bottleneck in ((100.0, Bottleneck.READS), (110.0, Bottleneck.APPENDS))
     ]
     assert list_causes(histories) == [[("frontend", "r1-s1")], [("network", "r1-s1")]]
+
+
+@pytest.mark.xfail(
+    reason="a restart at any later time explains a silence; see journal/bugs/explain-gives-false-causes.md",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the later reboot is the cause"),
+)
+def test_later_reboot_of_a_server_is_not_the_cause_of_an_earlier_exit(failover):
+    failover.update({name: replace(history, present_time=5000.0) for name, history in failover.items()})
+    failover.update({name: History(5000.0, 4000.0) for name in (OWNER, "agent-r4-s3")})
+    # The owner of the slots took them back long before its server rebooted.
+    failover[STANDBY].episodes = [build_takeover(22, build_decision(DecisionKind.YIELDED, 22, OWNER, 101.5))]
+    assert ("server", "r4-s3") not in list_causes(failover)[0], "the later reboot is the cause"
+
+
+@pytest.mark.xfail(
+    reason="every unexplained timeout counts as a link; see journal/bugs/explain-gives-false-causes.md",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the network is the cause"),
+)
+def test_storage_node_that_is_silent_on_its_own_server_too_is_no_network_fault(histories):
+    for writer in (STANDBY, OTHER_STANDBY, "readout-r4-s1-0"):
+        avoidance = build_decision(DecisionKind.NODE_AVOIDED, "storage-r4-s1", "overdue")
+        histories[writer].episodes = [build_episode(avoidance)]
+    assert ("network", "r4-s1") not in list_causes(histories)[0], "the network is the cause"

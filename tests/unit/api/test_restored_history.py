@@ -197,3 +197,20 @@ def test_configuration_of_other_control_servers_is_not_restored(api, tmp_path, c
         with pytest.raises(CommandRefusedError, match="does not fit this installation"):
             api.client.restore_store(tmp_path / "backup", dry_run=is_dry_run)
     assert read_table(api, SPEC) == []
+
+
+@pytest.mark.xfail(
+    reason="a tag has no time, so the store's always wins; see journal/bugs/restore-keeps-older-tag.md",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the run has its older tag"),
+)
+@pytest.mark.parametrize(("tag", "expected_tag"), [("bad", "bad"), ("none", None)])
+def test_restore_replaces_the_tag_of_an_older_store(api, tmp_path, tag, expected_tag):
+    put_runs(api, build_run(1))
+    api.client.tag_run(1, "good", "checked")
+    snapshot = api.store.take_snapshot()
+    api.client.tag_run(1, tag, "noise")
+    api.client.back_up_store(tmp_path / "backup")
+    roll_back_store(api, snapshot)
+    api.client.restore_store(tmp_path / "backup")
+    assert api.client.get_run(1).tag == expected_tag, "the run has its older tag"
