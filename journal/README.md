@@ -204,6 +204,7 @@ The history between 0.3.1 and the candidate for 0.4.0 was lost, so the commits a
 | [release-checks-0.4.0](release-checks-0.4.0.md) | Every benchmark trial and fault campaign before release 0.4.0. | Record |
 | [release-checks-0.4.0-installs](release-checks-0.4.0-installs.md) | Upgrades, installations, an hour of runs, and new seeds before 0.4.0. | Record |
 | [testers-0.4.0-promises](testers-0.4.0-promises.md) | The independent promise check of 0.4.0. | Record |
+| [testers-0.4.0-core-clients-operations](testers-0.4.0-core-clients-operations.md) | The independent tests of the core, the clients and the operator's tools. | Record |
 | [earlier-figures](earlier-figures.md) | Figures that the manual listed before 0.4.0. | Record |
 | [benchmark-rules](benchmark-rules.md) | The benchmarks' rarer fields and exact rules. | Record |
 | [replaced-tests](replaced-tests.md) | Whether each replaced test is as strict as before. | Record |
