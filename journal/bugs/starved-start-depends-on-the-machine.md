@@ -34,3 +34,6 @@ The test then passed ten of ten trials on four cores, most of them beside other 
 
 **Still open:** Equally starved controllers changed their terms ten times in one fault of 147 s, and some terms ended before their winners became active. From reading, the
 grace of `_compute_grace` applies only after a controller has claimed its term. Each change delays a stop or a start by about 10 s.
+
+`simulation/test_starved_terms.py` is an expected failure for that cause: at 0.5% of a core, and with 6 s added to each activation, one failover took five terms in 40 s.
+With 4 s added, or with nothing added at 0.1 to 0.4%, it took at most two. The real trial's activations were not timed.
