@@ -6,6 +6,20 @@ Each file has one bug's finder, cause, fix, test and cost. Some arose from anoth
 
 | File | Subject |
 |---|---|
+| [apply-drops-dump-notification](apply-drops-dump-notification.md) | An undelivered dump notification is dropped after an `apply` and a restart of the API servers |
+| [damaged-value-spreads-from-leader](damaged-value-spreads-from-leader.md) | A damaged value spreads from etcd's leader to the members that rejoin (open) |
+| [drained-archiver-raises-rack-down](drained-archiver-raises-rack-down.md) | After a failover, a drained archiver's server that is off raises `rack_down` (open) |
+| [etcd-revision-bit-flip](etcd-revision-bit-flip.md) | One inverted bit in a key's revision loses confirmed commands |
+| [exclusion-drops-triggers](exclusion-drops-triggers.md) | Excluding the first module drops the records of the last accepted triggers |
+| [explain-gives-false-causes](explain-gives-false-causes.md) | `explain` blames a later reboot, or the network for a frozen storage process |
+| [failover-hides-unreachable-archive-copy](failover-hides-unreachable-archive-copy.md) | After a failover, health omits an unreachable archive copy that has no alarm (open) |
+| [frequent-gaps-stall-live-followers](frequent-gaps-stall-live-followers.md) | With packet loss, a storage stall delays a live follower and then every API server |
+| [late-restore-drops-settings](late-restore-drops-settings.md) | A restore on a new installation silently drops the configuration, exclusions and mutes |
+| [partial-view-fences-saving-writers](partial-view-fences-saving-writers.md) | A controller with a partial view fences writers that are saving |
+| [recovery-changes-final-epochs](recovery-changes-final-epochs.md) | A recovery changes the epochs of final data that is not archived |
+| [recovery-omits-trigger-streams](recovery-omits-trigger-streams.md) | A recovery loses the trigger streams that the present configuration lacks |
+| [restore-keeps-older-tag](restore-keeps-older-tag.md) | A restore keeps a run's older tag |
+| [webhook-calls-lossy-dump-complete](webhook-calls-lossy-dump-complete.md) | A webhook is told that an incomplete dump is complete |
 | [nodesets-gain-room-too-late](nodesets-gain-room-too-late.md) | A starved controller added borrowed disks to its nodesets too late |
 | [agent-alert-bit-flip](agent-alert-bit-flip.md) | One inverted bit in `alerts.json` started a dump of 18 days, or kept a server down |
 | [archive-file-changed-while-down](archive-file-changed-while-down.md) | An archive file that changed while its archiver was down counted as a copy |
