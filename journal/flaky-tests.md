@@ -20,19 +20,20 @@ Keys, request IDs, incarnations and the daemons' own timers stay random, as in p
 
 ## The tests
 
-Trials ran on four pinned cores, while other clusters used the rest of the machine and its disk.
+Trials ran on four pinned cores, while other clusters used the rest of the machine and its disk. Each count includes one full run of CI, in which no test of a real cluster failed.
+That run took 40 minutes. Its cluster stage took 26, and 22 before these changes.
 
 | Test | Cause | Fix | Failures in trials |
 |---|---|---|---|
-| `test_health.py`, lost quorum | An outgoing lease from its predecessor's rack was not paused, so the slot kept a writer. | The shared wait | 0 of 4, behind that predecessor |
-| `test_fault_matrix.py`, `corrupt-disk-archiver-*` | It did not wait for the repair, and the scrub first reads earlier dumps. | It waits until the copies have their checksums. A storage node checks its newest 128 MiB as it starts, so that case needs no such wait. | 0 of 1 each, behind their predecessors |
+| `test_health.py`, lost quorum | An outgoing lease from its predecessor's rack was not paused, so the slot kept a writer. | The shared wait | 0 of 10, behind that predecessor |
+| `test_fault_matrix.py`, `corrupt-disk-archiver-*` | It did not wait for the repair, and the scrub first reads earlier dumps. | It waits until the copies have their checksums. A storage node checks its newest 128 MiB as it starts, so that case needs no such wait. | 0 of 9 in a run and 0 of 2 in a dump, behind their predecessors |
 | `promise_check/test_control_plane.py`, starved controllers | It needs a start from controllers that report `degraded`. | Not part of this change | |
-| `lab/test_feared_failures.py`, paused and isolated owner | [It counted every writer's rejections](bugs/stale-writes-after-a-disk-stall.md). | It already counted by lease. | No trial |
-| `test_alarm_causes.py`, return of a rack | True alarms on too few cores | It already had four of its own. It is now in memory, and filters no alarm. | 0 of 4 |
-| `test_hardware.py`, cabling | [A link check outlived its configuration](bugs/link-checks-across-generations.md). | That was already fixed. It now starts settled. | 0 of 1, in its module |
-| `test_sim_commands.py`, cluster from a file | Not known. A slow sync or a slow disk probe would explain it. | It is in memory, and keeps its evidence. | 0 of 1 |
-| `test_replica_clients.py`, followers leave | [A schedule was forwarded after 1 s](start-and-stop.md#the-forwarding-delay-is-025-s-again), so a standby saved a pause. | That was already fixed, with a simulation test. | 0 of 1, before these changes |
-| `test_oversized_header_gets_a_response_that_names_the_limit` | A new release of uvicorn | CI [installs exact versions](cores-for-tests.md). | No trial |
+| `lab/test_feared_failures.py`, paused and isolated owner | [It counted every writer's rejections](bugs/stale-writes-after-a-disk-stall.md). | It already counted by lease. | 0 of 1 |
+| `test_alarm_causes.py`, return of a rack | True alarms on too few cores | It already had four of its own. It is now in memory, and filters no alarm. | 0 of 5 |
+| `test_hardware.py`, cabling | [A link check outlived its configuration](bugs/link-checks-across-generations.md). | That was already fixed. It now starts settled. | 0 of 2, in its module |
+| `test_sim_commands.py`, cluster from a file | Not known. A slow sync or a slow disk probe would explain it. | It is in memory, and keeps its evidence. | 0 of 7 |
+| `test_replica_clients.py`, followers leave | [A schedule was forwarded after 1 s](start-and-stop.md#the-forwarding-delay-is-025-s-again), so a standby saved a pause. | That was already fixed, with a simulation test. | 0 of 6 |
+| `test_oversized_header_gets_a_response_that_names_the_limit` | A new release of uvicorn | CI [installs exact versions](cores-for-tests.md). | 0 of 1 |
 
 ## What went wrong
 
