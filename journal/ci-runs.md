@@ -21,3 +21,4 @@ Each ran on a fresh clone, on 32 cores.
 
 | Commit | Duration | Failures and causes |
 |---|---|---|
+| bc641a0c | 2,384 s | `test_starved_controller_borrows_disks…` lost data, because [nodesets were renewed too late](bugs/nodesets-gain-room-too-late.md). The system was fixed. |

@@ -27,7 +27,7 @@ That run took 40 minutes. Its cluster stage took 26, and 22 before these changes
 |---|---|---|---|
 | `test_health.py`, lost quorum | An outgoing lease from its predecessor's rack was not paused, so the slot kept a writer. | The shared wait | 0 of 10, behind that predecessor |
 | `test_fault_matrix.py`, `corrupt-disk-archiver-*` | It did not wait for the repair, and the scrub first reads earlier dumps. | It waits until the copies have their checksums. A storage node checks its newest 128 MiB as it starts, so that case needs no such wait. | 0 of 9 in a run and 0 of 2 in a dump, behind their predecessors |
-| `promise_check/test_control_plane.py`, starved controllers | It needs a start from controllers that report `degraded`. | Not part of this change | |
+| `promise_check/test_control_plane.py`, starved controllers | It needs a start from controllers that report `degraded`. | [The controllers do less, and the step was replaced.](bugs/starved-start-depends-on-the-machine.md) | 0 of 11 |
 | `lab/test_feared_failures.py`, paused and isolated owner | [It counted every writer's rejections](bugs/stale-writes-after-a-disk-stall.md). | It already counted by lease. | 0 of 1 |
 | `test_alarm_causes.py`, return of a rack | True alarms on too few cores | It already had four of its own. It is now in memory, and filters no alarm. | 0 of 5 |
 | `test_hardware.py`, cabling | [A link check outlived its configuration](bugs/link-checks-across-generations.md). | That was already fixed. It now starts settled. | 0 of 2, in its module |
