@@ -148,3 +148,23 @@ def test_server_without_a_control_plane_captures_a_duplicate_or_muted_alert(miss
         assert (dump.start_tick, dump.stop_tick) == (alert.start_tick, alert.stop_tick)
 
     run_script(play_script)
+
+
+@pytest.mark.xfail(
+    reason="without etcd and a controller, an API server knows only the alert IDs that it has seen",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: the repeated ID has started a dump"),
+)
+def test_server_without_a_control_plane_ignores_a_duplicate_alert():
+    async def play_script(cluster, operator):
+        first = operator.build_alert(0)
+        with cut_api_server_from_store(cluster) as dispatcher:
+            await operator.record_alert(first)
+            await wait_until(lambda: not cluster.read_control().dumps)
+            expected_number = cluster.read_control().last_dump_number
+            with contextmanager(faults.pause_control_plane)(cluster):
+                await dispatcher.dispatch_alert(replace(operator.build_alert(0), id=first.id))
+        await asyncio.sleep(5)
+        assert cluster.read_control().last_dump_number == expected_number, "the repeated ID has started a dump"
+
+    run_script(play_script)

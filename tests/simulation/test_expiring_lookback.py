@@ -89,6 +89,20 @@ def test_alert_gets_every_tick_that_the_ring_holds_at_the_first_read():
     run_health_script(play_script)
 
 
+@pytest.mark.xfail(
+    reason="the ring overwrites its oldest ticks between the acceptance of an alert and the first read",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: one grid interval expired"),
+)
+def test_alert_gets_every_tick_that_the_ring_holds_at_its_acceptance():
+    async def play_script(cluster, operator):
+        oldest_tick, [gap] = await send_alert_before_ring_advances(cluster, operator)
+        assert gap.end_tick in (oldest_tick, oldest_tick + GRID_TICKS)
+        assert gap.end_tick == oldest_tick, "one grid interval expired before the first read"
+
+    run_health_script(play_script)
+
+
 def test_silent_etcd_costs_an_alert_none_of_its_expiring_lookback():
     async def play_script(cluster, operator):
         dispatcher = get_api_servers(cluster)[0].dispatcher

@@ -90,15 +90,14 @@ def test_busy_controller_first_serves_the_slots_with_one_writer_cut_off_and_the_
     run_script(play_script, max_age_s=4, edit_spec=use_many_slots)
 
 
-@pytest.mark.usefixtures("no_dormant_leases")
-def test_auxiliary_writer_is_retired_after_an_outage_of_2_s_and_nothing_moves():
+def test_auxiliary_writer_is_retired_after_an_outage_of_2_s_and_nothing_moves(has_dormant_leases):
     async def play_script(cluster, operator):
         await asyncio.sleep(2)
         for _ in faults.pause_nodes(cluster, list_writers(cluster)):
             await asyncio.sleep(2)
             assert list_roles(cluster) == ["owner", "standby", "auxiliary"]
         await asyncio.sleep(6)
-        assert list_roles(cluster) == [WriterRole.OWNER, WriterRole.STANDBY]
+        assert list_roles(cluster) == ["owner", "standby", *(["auxiliary"] if has_dormant_leases else [])]
         assert not any(list_move_counts(cluster))
 
     run_script(play_script, max_age_s=1, edit_spec=use_six_racks)

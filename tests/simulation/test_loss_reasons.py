@@ -49,7 +49,7 @@ def run_lossy_script(play_script, monkeypatch):
 async def check_losses(cluster, operator, record, expected_losses):
     """Check the losses of SLOT as `get gaps` lists them, and as `export` reads them."""
     listed_gaps = await list_dump_gaps(cluster, operator, record, [Stream.RAW])
-    assert [gap for gap in listed_gaps if gap.reason.is_loss] == expected_losses
+    assert [gap for gap in listed_gaps if gap.reason.is_loss] == expected_losses, format_reasons(listed_gaps)
     position, end_tick = record.start_tick, expected_losses[-1].end_tick
     source = DataSource(operator.controller, operator.peers)
     [log] = (await source.open_logs([LogRange(SLOT, Stream.RAW, position, end_tick)])).values()
@@ -109,6 +109,27 @@ def test_raw_run_has_an_overrun_where_an_owner_knew_only_of_an_alert(monkeypatch
 
 
 def test_timely_loss_that_the_store_and_the_controllers_forget_is_cause_unknown(monkeypatch):
+    check_forgotten_loss(GapReason.CAUSE_UNKNOWN, monkeypatch, awaits_writers=True)
+
+
+def test_settled_dump_keeps_its_overrun_when_the_store_and_the_controllers_forget_it(monkeypatch):
+    check_forgotten_loss(GapReason.RING_OVERRUN, monkeypatch, awaits_writers=False)
+
+
+@pytest.mark.xfail(
+    reason="only etcd and the controllers have the reason of a committed loss",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: reasons=cause_unknown\\n"),
+)
+def test_settled_dump_keeps_its_overrun_when_the_writers_forget_it_too(monkeypatch):
+    check_forgotten_loss(GapReason.RING_OVERRUN, monkeypatch, awaits_writers=True)
+
+
+def format_reasons(gaps):
+    return "reasons=" + ",".join(sorted({gap.reason for gap in gaps if gap.reason.is_loss}))
+
+
+def check_forgotten_loss(expected_reason, monkeypatch, awaits_writers):
     async def play_script(cluster, operator, oracle):
         snapshot = cluster.store.take_snapshot()
         await operator.send_alert()
@@ -120,7 +141,8 @@ def test_timely_loss_that_the_store_and_the_controllers_forget_is_cause_unknown(
         # Until an assignment tells them that the loss is committed, the writers would report its reason again.
         writers = [cluster.daemons[name].slots for name in cluster.list_names(NodeKind.READOUT)]
         logs = [log for writer in writers for slot in writer.captures.values() for log in slot.writers.values()]
-        await wait_until(lambda: not any(log.losses for log in logs))
+        if awaits_writers:
+            await wait_until(lambda: not any(log.losses for log in logs))
         roll_back_store(cluster, oracle, snapshot)
         for name in cluster.list_names(NodeKind.CONTROLLER):
             cluster.kill_node(name)
@@ -131,7 +153,7 @@ def test_timely_loss_that_the_store_and_the_controllers_forget_is_cause_unknown(
         async with asyncio.timeout(3):
             while cluster.read_slot_record(SLOT).leases[0].writer is None:
                 await asyncio.sleep(0.01)
-        expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, GapReason.CAUSE_UNKNOWN)
+        expected_loss = Gap(delayed_alert.start_tick, first_dump.start_tick, expected_reason)
         await check_losses(cluster, operator, read_last_dump(cluster), [expected_loss])
 
     run_lossy_script(play_script, monkeypatch)
@@ -205,6 +227,28 @@ def test_silence_is_frontend_down_only_if_other_servers_confirm_it(fault, expect
     check_reason_without_control_plane(fault, expected_reason, monkeypatch)
 
 
+@pytest.mark.xfail(
+    reason="a silent rack of witnesses makes the outage of a front-end look like a partition",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: reasons=cause_unknown\\n"),
+)
+@pytest.mark.usefixtures("has_dormant_leases")
+def test_outage_of_a_frontend_is_frontend_down_although_its_owner_is_dead(monkeypatch):
+    check_reason_without_control_plane(isolate_frontend_and_kill_owner, GapReason.FRONTEND_DOWN, monkeypatch)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [
+        (isolate_all_writers, GapReason.RING_OVERRUN),
+        (isolate_frontend, GapReason.FRONTEND_DOWN),
+        (isolate_frontend_and_kill_owner, GapReason.CAUSE_UNKNOWN),
+    ],
+)
+def test_dormant_writer_does_not_change_the_reason_of_a_silence(fault, expected_reason, monkeypatch):
+    check_reason_without_control_plane(fault, expected_reason, monkeypatch)
+
+
 def check_reason_without_control_plane(fault, expected_reason, monkeypatch):
     # A third server that reaches the front-end would otherwise prevent the loss whose reason is checked.
     monkeypatch.setattr("runctl.readout.proxy_service.MAX_TRANSFER_COUNT", 0)
@@ -216,7 +260,8 @@ def check_reason_without_control_plane(fault, expected_reason, monkeypatch):
             await asyncio.sleep(cluster.spec.ring_depth_s + 8)
         await wait_until_capturing(cluster, operator)
         await settle_runs(cluster, operator)
-        assert {gap.reason for gap in cluster.read_table(LOSSES).values()} == {expected_reason}
+        losses = cluster.read_table(LOSSES).values()
+        assert {gap.reason for gap in losses} == {expected_reason}, format_reasons(losses)
 
     run_lossy_script(play_script, monkeypatch)
 

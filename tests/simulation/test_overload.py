@@ -63,6 +63,21 @@ def test_saturated_links_carry_few_resends_and_copies():
     assert metrics.traffic_ratio < 1.1 * LOCAL_COPY_TRAFFIC_RATIO
 
 
+@pytest.mark.xfail(
+    reason="the writers use about 80% of saturated links",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the links carry under 85% of their capacity"),
+)
+def test_links_at_one_and_a_half_times_their_capacity_save_85_percent_of_it():
+    capacity_bytes_per_s = 400e6 / LOCAL_COPY_TRAFFIC_RATIO
+    link_bytes_per_s = LINK_BYTES_PER_RELAYED_BYTE * 400e6 / 8
+    load = Load(offered_bytes_per_s=1000e6, link_bytes_per_s=link_bytes_per_s, pretrigger_s=8, duration_s=4)
+    metrics = simulate_dump(load)
+    check_overload(metrics)
+    fraction = metrics.saved_bytes_per_s / capacity_bytes_per_s
+    assert fraction > 0.85, f"the links carry under 85% of their capacity: {fraction=:.3f}"
+
+
 def test_slow_reads_and_disks_on_their_reserve_do_not_change_the_reason_of_an_overrun():
     link_bytes_per_s = LINK_BYTES_PER_RELAYED_BYTE * 200e6 / 8
     load = Load(offered_bytes_per_s=800e6, link_bytes_per_s=link_bytes_per_s, disk_capacity_bytes=2.5e9, duration_s=4)

@@ -163,6 +163,25 @@ def test_lost_ticks_stay_exact_when_lost_storage_cuts_a_total():
     run_health_script(play_script)
 
 
+@pytest.mark.xfail(
+    reason="the loss index has totals of frequent gaps, and only the data has their bounds",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: a row of `get gaps` is a total"),
+)
+def test_get_gaps_lists_each_dropped_range():
+    async def play_script(cluster, operator):
+        drop_frames(cluster)
+        await operator.start_run()
+        await asyncio.sleep(7)
+        await check_accounting(cluster, operator)
+        [run] = cluster.read_table(RUNS).values()
+        gaps = [row.gap for row in await list_missing_gaps(cluster, operator, run) if row.slot == 1]
+        assert not any(gap.lost_ticks for gap in gaps), "a row of `get gaps` is a total"
+        assert merge_ranges(list_gap_ranges(gaps)) == list_dropped_ranges(1, [(run.start_tick, run.stop_tick)])
+
+    run_health_script(play_script)
+
+
 def restart_all_writers_without_control_plane(cluster):
     """No writer then remembers which ticks have stored gaps."""
     for _ in faults.pause_control_plane(cluster):

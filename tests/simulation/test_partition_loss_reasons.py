@@ -33,6 +33,26 @@ def isolate_both_writers_together(cluster):
 )
 @pytest.mark.usefixtures("no_dormant_leases")
 def test_loss_reasons_with_proxies(fault, expected_reasons, monkeypatch):
+    check_loss_reasons(fault, expected_reasons, monkeypatch)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reasons"),
+    [
+        (loss_reasons.isolate_owner_and_kill_standby, set()),
+        (loss_reasons.cut_owner_from_frontend_and_kill_standby, set()),
+        (loss_reasons.cut_both_writers_from_frontend_and_drop_polls, set()),
+        (loss_reasons.isolate_all_writers, {GapReason.RING_OVERRUN}),
+        (loss_reasons.isolate_frontend, {GapReason.FRONTEND_DOWN}),
+        (loss_reasons.isolate_frontend_and_kill_owner, {GapReason.CAUSE_UNKNOWN}),
+        (isolate_both_writers_together, set()),
+    ],
+)
+def test_loss_reasons_with_proxies_and_dormant_writers(fault, expected_reasons, monkeypatch):
+    check_loss_reasons(fault, expected_reasons, monkeypatch)
+
+
+def check_loss_reasons(fault, expected_reasons, monkeypatch):
     async def play_script(cluster, operator, _):
         await operator.start_run()
         await asyncio.sleep(1)
@@ -40,6 +60,7 @@ def test_loss_reasons_with_proxies(fault, expected_reasons, monkeypatch):
             await asyncio.sleep(cluster.spec.ring_depth_s + 8)
         await wait_until_capturing(cluster, operator)
         await settle_runs(cluster, operator)
-        assert {gap.reason for gap in cluster.read_table(LOSSES).values()} == expected_reasons
+        losses = cluster.read_table(LOSSES).values()
+        assert {gap.reason for gap in losses} == expected_reasons, loss_reasons.format_reasons(losses)
 
     loss_reasons.run_lossy_script(play_script, monkeypatch)

@@ -19,7 +19,7 @@ HOUR_S = 3600
 
 
 @pytest.fixture(params=["storage", "peer"])
-def select_writers(request, monkeypatch):
+def select_writers(request, monkeypatch, has_dormant_leases):
     """Return a function that lists the writers to restart, so that only one source has the cluster clock."""
     if request.param == "storage":
         return lambda cluster: cluster.list_names(NodeKind.READOUT)

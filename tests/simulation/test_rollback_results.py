@@ -23,7 +23,7 @@ from tests.simulation.test_rollback_detection import restart_controllers
 from tests.simulation.test_store_rollback import read_epochs, roll_back_store
 
 
-def run_rollback(monkeypatch, tmp_path, older_puts, later_puts, tables):
+def run_rollback(monkeypatch, tmp_path, older_puts, later_puts, tables, are_controllers_restarted=False):
     """Apply `older_puts`, then each of `later_puts`, and roll those back. Return `tables` after the recovery."""
     # The scenario runs in a forked process.
     records_path = tmp_path / "records.pickle"
@@ -40,6 +40,8 @@ def run_rollback(monkeypatch, tmp_path, older_puts, later_puts, tables):
         await scenario.wait_until_capturing(cluster, operator)
         await asyncio.sleep(0.5)
         roll_back_store(cluster, oracle, snapshot)
+        if are_controllers_restarted:
+            restart_controllers(cluster)
         await scenario.wait_until(lambda: min(read_epochs(cluster)) > epoch + SKIPPED_EPOCH_COUNT // 10, 30)
         records = {key: record for table in tables for key, record in cluster.read_table(table).items()}
         records_path.write_bytes(pickle.dumps(records))
@@ -66,7 +68,15 @@ def build_alarm_puts(*alarms):
     return {ALARMS.build_key(alarm.condition.key): ALARMS.encode(alarm) for alarm in alarms}
 
 
-def test_recovery_writes_back_command_results(monkeypatch, tmp_path):
+RESULTS_IN_MEMORY = pytest.mark.xfail(
+    reason="the run controllers remember command results only in memory",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the recovered store lacks command results"),
+)
+
+
+@pytest.mark.parametrize("are_controllers_restarted", [False, pytest.param(True, marks=RESULTS_IN_MEMORY)])
+def test_recovery_writes_back_command_results(monkeypatch, tmp_path, are_controllers_restarted):
     applied, delegated = CommandRecord("applied", "{}"), CommandRecord("delegated", "{}", is_delegated=True)
     older_puts = build_result_puts(1, delegated) | build_result_puts(2, delegated)
     later_puts = [
@@ -74,9 +84,11 @@ def test_recovery_writes_back_command_results(monkeypatch, tmp_path):
         build_result_puts(2, replace(delegated, final_response="{}")),
         build_result_puts(3, applied),
     ]
-    records = run_rollback(monkeypatch, tmp_path, older_puts, later_puts, [COMMANDS, COMMAND_INDEX])
+    tables = [COMMANDS, COMMAND_INDEX]
+    records = run_rollback(monkeypatch, tmp_path, older_puts, later_puts, tables, are_controllers_restarted)
     expected = {key: value for puts in later_puts for key, value in puts.items()}
-    assert {key: COMMANDS.encode(record) for key, record in records.items()} == expected
+    values = {key: COMMANDS.encode(record) for key, record in records.items()}
+    assert values == expected, "the recovered store lacks command results"
 
 
 def test_recovery_writes_back_only_the_newest_results(monkeypatch, tmp_path):

@@ -1,5 +1,6 @@
 import pytest
 
+from tests.simulation.faults import MIXTURES
 from tests.simulation.scenario import run_random_seed
 
 
@@ -15,3 +16,13 @@ def test_promises_hold(first_seed):
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_scenario_replays_from_its_seed(seed):
     assert run_random_seed(seed) == run_random_seed(seed)
+
+
+@pytest.mark.parametrize("first_seed", [0, 5])
+@pytest.mark.parametrize("mixture", ["standby", "succession"])
+@pytest.mark.usefixtures("no_dormant_leases")
+def test_promises_hold_when_a_slot_loses_all_its_writers(mixture, first_seed):
+    """These mixtures fail a slot's owner and standby together, which a dormant writer would survive."""
+    for seed in range(first_seed, first_seed + 5):
+        result = run_random_seed(seed, faults=MIXTURES[mixture], is_tolerated=False)
+        assert not result.failure, f"seed {seed}: {result.failure}"

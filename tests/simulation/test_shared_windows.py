@@ -22,6 +22,8 @@ from tests.simulation.scenario import run_script, wait_until
 from tests.simulation.store import STORE_HOST
 from tests.simulation.virtual_cluster import scale_spec
 
+pytestmark = pytest.mark.usefixtures("has_dormant_leases")
+
 # Longer than the ring and a dump.
 OUTAGE_S = 15.0
 CONTROL_HOSTS = ["c0", "c1", "c2"]

@@ -98,6 +98,18 @@ def test_standbys_save_what_a_slow_link_cannot_and_no_other_slot_is_affected():
     assert record.metrics.new_epoch_count - len(dormant_slots & (leased_slots - slots)) <= 3 * len(slots)
 
 
+@pytest.mark.xfail(
+    reason="the slow server's other slots get new dormant leases too",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^over three new leases per owned slot"),
+)
+def test_slow_link_costs_at_most_three_leases_for_each_slot_of_its_server():
+    record = record_dump(SMALL, limit_link_of_one_server)
+    slots, _ = record.script_result
+    lease_count = record.metrics.new_epoch_count
+    assert lease_count <= 3 * len(slots), f"over three new leases per owned slot: {lease_count=}, {slots=}"
+
+
 async def cut_node_then_lose_rack(world, node_index=2):
     """Cut an idle standby off from the node at `node_index` of its nodeset, and later make it take over.
 

@@ -57,6 +57,28 @@ def test_loss_of_a_cell_whose_servers_are_off_is_no_capacity_once_that_is_known(
     run_health_script(play_script, edit_spec=use_full_cells)
 
 
+@pytest.mark.xfail(
+    reason="a controller that hears no writer cannot tell a power loss from a partition",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: a part of the loss is cause_unknown"),
+)
+@pytest.mark.parametrize("restarts_controller", [False, True])
+def test_whole_loss_of_a_cell_whose_readout_servers_are_off_is_no_capacity(restarts_controller):
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(3)
+        for _ in power_off_servers(cluster, *READOUT_SERVERS):
+            await asyncio.sleep(2 * cluster.spec.ring_depth_s)
+            if restarts_controller:
+                restart_active_controllers(cluster, [0])
+        await wait_until_capturing(cluster, operator)
+        await asyncio.sleep(cluster.spec.ring_depth_s)
+        assert read_loss_reasons(cluster) - {GapReason.CAUSE_UNKNOWN} == {GapReason.NO_CAPACITY}
+        assert GapReason.CAUSE_UNKNOWN not in read_loss_reasons(cluster), "a part of the loss is cause_unknown"
+
+    run_health_script(play_script, edit_spec=use_full_cells)
+
+
 def test_loss_of_writers_that_are_cut_off_from_the_controller_is_not_no_capacity():
     async def play_script(cluster, operator):
         await operator.start_run()
@@ -186,5 +208,26 @@ def test_disks_that_fill_at_once_lose_data_only_as_storage_full_and_while_the_co
         await asyncio.sleep(6)
         assert read_loss_reasons(cluster) == {GapReason.STORAGE_FULL}
         assert all(gap.end_tick <= recovery_tick for gap in cluster.read_table(LOSSES).values())
+
+    run_health_script(play_script, edit_spec=lambda spec: divide_slots(spec, (120, 3), (60, 5)))
+
+
+@pytest.mark.xfail(
+    reason="a starved controller gives its slots the borrowed disks too late",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: data is lost as storage_full"),
+)
+def test_starved_controller_loses_nothing_as_storage_full_beside_borrowed_disks():
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        await asyncio.sleep(2)
+        starvation = limit_cpu(cluster, cluster.list_controllers(0), cpu_share=0.003)
+        for _ in zip(starvation, power_off_servers(cluster, "r02", "r12"), strict=True):
+            await asyncio.sleep(0.7)
+            fill_disks(cluster, "storage-s0")
+            await asyncio.sleep(cluster.spec.ring_depth_s + 3)
+            assert read_loans(cluster)[0].storage_nodes
+        await asyncio.sleep(6)
+        assert GapReason.STORAGE_FULL not in read_loss_reasons(cluster), "data is lost as storage_full"
 
     run_health_script(play_script, edit_spec=lambda spec: divide_slots(spec, (120, 3), (60, 5)))

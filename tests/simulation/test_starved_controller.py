@@ -50,6 +50,21 @@ def test_healthy_controller_takes_over(cell, starve_nodes, starved_count, seed):
     run_health_script(play_script, seed)
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("cell", CONTROLLER_KINDS)
+def test_healthy_controller_takes_over_within_3_s_although_a_standby_is_starved_too(cell, seed):
+    async def play_script(cluster, operator):
+        await operator.start_run()
+        names = sorted(cluster.list_controllers(cell), key=lambda name: name != cluster.read_term(cell).node)
+        for _ in slow_down_callbacks(cluster, names[:2]):
+            await asyncio.sleep(TAKEOVER_LIMIT_S)
+            node = cluster.read_term(cell).node
+            assert node not in names[:2], "a starved controller has the term after TAKEOVER_LIMIT_S"
+            assert cluster.daemons[node].active
+
+    run_health_script(play_script, seed)
+
+
 def saturate_active_controller(cluster):
     return control_faults.limit_cpu(
         cluster, cluster.list_active_controllers(), 1.0, control_faults.SATURATING_CALLBACK_COST_S

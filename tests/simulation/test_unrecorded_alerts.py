@@ -129,7 +129,15 @@ def test_rollout_waits_for_an_unrecorded_alert(delayed_reports):
         run_script(play_script)
 
 
-def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(delayed_reports):
+UNDEFERRED_STOP = pytest.mark.xfail(
+    reason="a stop cannot wait for an alert that no reachable agent holds",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: is_deferred=False"),
+)
+
+
+@pytest.mark.parametrize("expects_deferral", [False, pytest.param(True, marks=UNDEFERRED_STOP)])
+def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(delayed_reports, expects_deferral):
     """`run_script` checks that each slot has saved exactly the ticks that the run and the dump request."""
 
     async def play_script(cluster, operator):
@@ -150,7 +158,8 @@ def test_stop_that_misses_an_alert_leaves_the_dump_complete_and_the_run_whole(de
         await wait_until(lambda: not cluster.read_control().runs)
         [run], [dump] = cluster.read_table(RUNS).values(), cluster.read_table(DUMPS).values()
         assert (dump.start_tick, dump.stop_tick, run.is_settled) == (alert.start_tick, alert.stop_tick, True)
-        assert run.stop_tick < dump.stop_tick
+        is_deferred = run.stop_tick >= dump.stop_tick
+        assert is_deferred == expects_deferral, f"{is_deferred=}"
 
     run_script(play_script)
 

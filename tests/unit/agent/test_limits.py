@@ -155,6 +155,16 @@ def test_children_that_nobody_waits_for_count_unless_they_are_brief_and_perf_eve
     assert output[-1:] == (["suspended-9"] if is_throttled else [])
 
 
+@pytest.mark.xfail(
+    reason="without perf events, no sample sees a child that ends within 0.1 s and that nobody waits for",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the process tree is not throttled"),
+)
+def test_brief_children_that_nobody_waits_for_count_although_perf_events_are_refused():
+    output = run_program(MONITOR_PROGRAM, "brief", SERVER_PROGRAM, False)
+    assert output[-1:] == ["suspended-9"], "the process tree is not throttled"
+
+
 def test_doctor_warns_of_refused_perf_events_and_of_refused_ptrace(monkeypatch):
     monkeypatch.setattr(cpu_counter, "_SYS_PERF_EVENT_OPEN", {})
     monkeypatch.setattr(throttle, "_ptrace", lambda *_: -1)

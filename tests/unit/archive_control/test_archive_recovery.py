@@ -65,8 +65,18 @@ async def test_file_that_returns_removes_its_ticks_from_a_loss_without_a_file():
     assert [surface.losses.find_undecided_tick(0, Stream.RAW, tick) for tick in (0, 40)] == [0, 60]
 
 
+UNKNOWN_CAUSE = pytest.mark.xfail(
+    reason="a recovery has no evidence that trimmed ticks without a file were ever saved",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^reasons=cause_unknown\\n"),
+)
+
+
+@pytest.mark.parametrize(
+    "expected_reason", [GapReason.CAUSE_UNKNOWN, pytest.param(GapReason.STORAGE_LOST, marks=UNKNOWN_CAUSE)]
+)
 @run_in_loop
-async def test_recovery_ends_with_no_pending_tick_if_every_archiver_has_answered():
+async def test_recovery_ends_with_no_pending_tick_if_every_archiver_has_answered(expected_reason):
     surface = Surface()
     recovery = await start_recovery(surface)
     for view in surface.views:
@@ -74,7 +84,8 @@ async def test_recovery_ends_with_no_pending_tick_if_every_archiver_has_answered
     await recovery._releases.read_logs()
     await recovery._examine_trimmed_ticks(ArchiveRebuild())
     assert surface.store.mirror.get_view(ARCHIVE_REBUILD).get() is None
-    assert surface.list_loss_reasons() == [GapReason.CAUSE_UNKNOWN]
+    reasons = surface.list_loss_reasons()
+    assert reasons == [expected_reason], f"reasons={','.join(reasons)}"
 
 
 @run_in_loop

@@ -73,6 +73,21 @@ async def test_reader_leaves_a_file_where_another_has_restored_its_ticks():
     assert [(file.name, file.end_tick) for file in located] == expected
 
 
+@pytest.mark.xfail(
+    reason="files are immutable, so both stay listed until they are rewritten",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^file_count=2"),
+)
+@run_in_loop
+async def test_no_fragment_is_in_two_listed_files_after_a_cancelled_loss():
+    surface = await create_surface_with_returned_file()
+    await cancel_losses(surface)
+    # Both OLD_FILE and NEW_FILE have the fragments before LOSS.
+    ranges = [file.find_range(0) for file in await surface.read_stored_files() if file.state is FileState.STORED]
+    file_count = sum(file_range.start_tick < LOSS.start_tick for file_range in ranges)
+    assert file_count == 1, f"{file_count=}"
+
+
 @run_in_loop
 async def test_loss_stays_until_its_ticks_are_trimmed():
     surface = await create_surface_with_returned_file()
