@@ -208,6 +208,7 @@ The history between 0.3.1 and the candidate for 0.4.0 was lost, so the commits a
 | [earlier-figures](earlier-figures.md) | Figures that the manual listed before 0.4.0. | Record |
 | [benchmark-rules](benchmark-rules.md) | The benchmarks' rarer fields and exact rules. | Record |
 | [replaced-tests](replaced-tests.md) | Whether each replaced test is as strict as before. | Record |
+| [weakenings-0.4.0](weakenings-0.4.0.md) | What 0.4.0 had weakened, and what was restored. | Record |
 | [changed-tests-0.4.0](changed-tests-0.4.0.md) | Whether each test that changed in 0.4.0 is as strict as before. | Record |
 | [testers-0.4.0-triggers](testers-0.4.0-triggers.md) | The independent test of triggers, front-ends, `explain` and the upgrade. | Record |
 | [manual-0.4.0](manual-0.4.0.md) | How the manual was shortened, and what the cut lost at first. | Record |
