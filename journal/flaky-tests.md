@@ -31,7 +31,7 @@ That run took 40 minutes. Its cluster stage took 26, and 22 before these changes
 | `lab/test_feared_failures.py`, paused and isolated owner | [It counted every writer's rejections](bugs/stale-writes-after-a-disk-stall.md). | It already counted by lease. | 0 of 1 |
 | `test_alarm_causes.py`, return of a rack | True alarms on too few cores | It already had four of its own. It is now in memory, and filters no alarm. | 0 of 5 |
 | `test_hardware.py`, cabling | [A link check outlived its configuration](bugs/link-checks-across-generations.md). | That was already fixed. It now starts settled. | 0 of 2, in its module |
-| `test_sim_commands.py`, cluster from a file | Not known. A slow sync or a slow disk probe would explain it. | It is in memory, and keeps its evidence. | 0 of 7 |
+| `test_sim_commands.py`, cluster from a file | Not known. A slow sync or a slow disk probe would explain it. | It is in memory, and keeps its evidence. | 0 of 20 |
 | `test_replica_clients.py`, followers leave | [A schedule was forwarded after 1 s](start-and-stop.md#the-forwarding-delay-is-025-s-again), so a standby saved a pause. | That was already fixed, with a simulation test. | 0 of 6 |
 | `test_oversized_header_gets_a_response_that_names_the_limit` | A new release of uvicorn | CI [installs exact versions](cores-for-tests.md). | 0 of 1 |
 

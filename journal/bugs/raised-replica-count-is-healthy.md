@@ -19,3 +19,6 @@ Health refers to the `generation` in the same reply. An API server whose own wat
 **Tests:** `tests/simulation/test_raised_replica_count.py`, and `test_health_is_fetched_again_after_an_apply` in `tests/unit/api/test_status.py`. Each case failed without its fix.
 
 **Cost:** each summary scans the cell's leases, and each API server asks for the health once more after an `apply`.
+
+**Open for archived data.** A model tester raised `replica_count` to 3 beside archive files with two copies, and health was `healthy` for 0.3 to 0.4 s in 2 of 2 trials. By reading,
+`ArchiveHealth` uses the shortages of the previous pass, which runs once a second. It has no expected failure yet.

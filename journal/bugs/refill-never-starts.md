@@ -20,3 +20,4 @@ A lent disk that has left all of the borrower's nodesets [stays open](../refill.
 **A regression of this fix.** A model tester saw by reading that a wiped disk now copied every tick that seemed to lack a copy, also for nodesets that never listed it. Beside a silent
 rack, that could fill the disk before its own ticks were restored. A node outside a lease's nodeset now waits while a member of that nodeset is silent
 (`test_wiped_disk_takes_no_copies_for_a_silent_node_of_another_nodeset`).
+On real processes, a second wipe then destroyed 20 slot-s in 2 of 2 trials. With the fix, the same script left no single copy, in one trial.
